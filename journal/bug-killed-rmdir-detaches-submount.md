@@ -10,7 +10,8 @@
 
 **Fix.** A lookup of a known directory that ends with EINTR gives ENOMEM, which ends the call. The EIO stays, for a kill during the RMDIR or RENAME itself; no test forces that.
 
-**Limits, by reading.** A kill between the last lookup and the daemon's read of the request still detaches the mounts.
+**Still open.** A kill between the last lookup and the daemon's read of the request still detaches the mounts. Independent testing reached that within 4 kills of a process that repeats `rmdir`.
+The daemon gets no request then, so no fix was found. `mount/kill_after_lookup_detaches_submount` is the expected failure.
 
 **Cost.** None.
 

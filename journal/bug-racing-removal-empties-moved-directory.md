@@ -23,4 +23,5 @@ An alias makes the kernel drop its entry for the name, which detaches the mounts
 
 **The fix's own bug.** Independent testing found that its ESTALE marked the thread as repeating a call for 2 s, in which every moved directory got an alias that hid the mounts below it. That now ends with the repeated call: `mount/racing_rename_hides_submount_of_moved_directory`.
 
-**Also open.** If the rename's source has moved earlier, the daemon takes that move for a refused one and skips the check. No fix was tried, and `mount/racing_rename_of_moved_source_empties_directory` is the expected failure.
+**Also open.** After an ESTALE of a call that the kernel does not repeat, such as `fstat`, the thread's next call still gets such an alias. That is older than this fix, and `mount/call_after_estale_hides_submount_of_moved_directory` is the expected failure.
+If the rename's source has moved earlier, the daemon takes that move for a refused one and skips the check. No fix was tried, and `mount/racing_rename_of_moved_source_empties_directory` is the expected failure.

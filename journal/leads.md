@@ -10,7 +10,7 @@ The page of each bug has the details.
 - A write from a mapping of its own file can [fail a later store of zero](bug-zero-store-after-hole-punch-is-lost.md) into a refilled hole with EIO, if the daemon cannot see the punching thread wait.
 - Some [timeouts of the mount](mount-timeouts.md) can still decide an answer, and some [valid calls fail](bug-valid-calls-fail.md).
 - Readaheads of one page can [deadlock a handover](bug-readahead-deadlocks-handover.md) if both hosts have more of them than the kernel's limit, which is `fuse.max_user_bgreq` without root.
-- A daemon that is not root should make an [immediate unmount fail](bug-unmount-after-directory-close-gives-ebusy.md) after the close of a directory that another host had open too.
+- A lookup of an io_uring worker in an outage may be taken for part of its later calls, since they have [no distinct arguments](bug-call-at-end-of-outage-uses-moved-directory.md).
 - Even root's daemon holds its mount while it copies that for a first descriptor, as for a directory that another host waits for. An `umount` in those microseconds would give EBUSY.
 - Before Linux 6.14, a removed file's name can [give EINTR](bug-rename-gives-eintr-for-unrelated-name.md) for 2 s after the move of a directory that has a mount below it.
 - A directory that is first opened just after an outage can be [locked before the next heartbeat](bug-directory-flock-is-granted-before-heartbeat.md).

@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""The daemons of a mapped pool are not root. A program opens and closes a directory that another
+host has open. An unmount must then succeed. With --control, no other host has it open.
+"""
+import os
+import socket
+
+from access_harness import Cluster, check_call_result, get_outcome, libc, run_as_user, run_test
+
+DAEMON_ID, ROUND_COUNT = 65534, 30
+
+
+def open_directory(path):
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        run_as_user(
+            DAEMON_ID, lambda: socket.send_fds(sender, [b"x"], [os.open(path, os.O_RDONLY)])
+        )
+        return socket.recv_fds(receiver, 1, 1)[1][0]
+
+
+def test_unmount(binary, is_control):
+    with Cluster(binary) as cluster:
+        cluster.use_daemon_user(DAEMON_ID)
+        other = cluster.start_host(has_listener=False)
+        if not is_control:
+            open_directory(other.path)
+        errors = []
+        for _ in range(ROUND_COUNT):
+            host = cluster.start_host(has_listener=False)
+            os.close(open_directory(host.path))
+            if error := get_outcome(lambda: check_call_result(libc.umount(host.path.encode()))):
+                errors.append(error)
+            cluster.stop_host(host)
+        return [f"of {ROUND_COUNT} unmounts, {len(errors)} failed"] if errors else []
+
+
+run_test(test_unmount)

@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+"""Another host removes a directory that a program has opened with O_PATH, so that its fstat() gives
+ESTALE. That host then moves an unrelated directory that has a tmpfs and the program's working
+directory below it. After the program has listed the new path, the tmpfs must be there, and the
+working directory must have that path (MNT4). With --control, another thread calls fstat().
+"""
+import concurrent.futures
+import os
+import subprocess
+
+from posix_harness import get_errno_name, run_test, wait_until, write_file
+
+
+def test_move(cluster, is_control):
+    first, second = cluster.start_hosts(2)
+    for name in ("archive", "removed", "job/scratch"):
+        os.makedirs(f"{first}/{name}")
+    subprocess.run(["mount", "-t", "tmpfs", "none", f"{first}/job/scratch"], check=True)
+    write_file(f"{first}/job/scratch/file", b"")
+    os.chdir(f"{first}/job")
+    descriptor = os.open(f"{first}/removed", os.O_PATH)
+    os.rmdir(f"{second}/removed")
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+
+        def is_stale():
+            if is_control:
+                return executor.submit(get_errno_name, os.fstat, descriptor).result() == "ESTALE"
+            return get_errno_name(os.fstat, descriptor) == "ESTALE"
+
+        wait_until(is_stale, 20, "ESTALE for the removed directory")
+    os.rename(f"{second}/job", f"{second}/archive/job")
+    path = f"{first}/archive/job"
+    names = os.listdir(f"{path}/scratch")
+    if names != ["file"] or os.getcwd() != path:
+        return f"{path}/scratch lists {names}, and getcwd() gives {os.getcwd()}"
+    return None
+
+
+run_test(test_move)
