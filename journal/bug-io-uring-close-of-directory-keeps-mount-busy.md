@@ -12,10 +12,12 @@ The caller of any other request holds it too, but `close` does not wait for its 
 **Fix.** A RELEASEDIR causes no such call. A new mount from the device's descriptor was rejected: its creation waits for a running `sync` while it holds that descriptor, so SIGKILL could not abort the connection.
 
 **The fix's own bug.** A request that arrives just before a RELEASEDIR makes its queue grow now waits for that one's end. This was judged rare and harmless. Independent testing showed that the RELEASEDIR can wait for that very request,
-through the daemon's own thread, so that calls stalled for 2 s and an `open` gave ETIMEDOUT. On a mapped pool, a RELEASEDIR now leaves a directory that has a descriptor, or is in use by another thread, to the polling thread.
-Doing so on a remote host too kept the lock for up to 133 ms, which the next round of testing found: `mount/closed_directory_stays_locked`. Its queues start with three entries, and the stall did not show there in 54 mounts.
+through the daemon's own thread, so that calls stalled for 2 s and an `open` gave ETIMEDOUT. A RELEASEDIR now leaves a directory that has a descriptor, or is in use by another thread, to the polling thread.
 
-**Cost.** A mapped host releases such a directory at its next poll. By reading, the stall remains possible on a remote host whose three entries all have a RELEASEDIR, as in version 1.1.
+**Attempt, undone.** The next round of testing found that this keeps a closed directory's lock for up to 133 ms. Remote hosts then waited in the RELEASEDIR again, since their queues start with three entries.
+The round after that filled those by closing 40 directories, and `open` gave ETIMEDOUT. That is worse, because `close` never waited for the release.
+
+**Cost.** Such a directory is released after the next poll of all open ones. `mount/closed_directory_stays_locked` is the expected failure.
 
 **Test.** `mount/io_uring_close_of_directory_keeps_mount_busy` uses `MNT_EXPIRE`, which shows any use of the mount without a race. It failed in 5 of 5 runs before the fix. It has a mapped pool, so only the original test covers a remote host's queues.
-`operations/io_uring_close_of_directory_strands_request` has the stall.
+`operations/io_uring_close_of_directory_strands_request` and `mount/io_uring_close_of_many_directories_fails_open` have the stall.

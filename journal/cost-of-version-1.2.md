@@ -66,3 +66,6 @@ Only the last row's ranges are apart: `poolfs run` now leaves the reads to the m
 
 **Not measured.** Runs of 3 s understate the commit that an HTTP hit now waits for, once a second for each object. Nor do they cover sealed files, which have one more request for each close
 and a checksum for each read; the additional commits for writing an executable; or a replica's start.
+
+The checks for moved directories and racing renames have no visible cost. b8b171a and 13f93d5 ran alternately, three times each, with `poolfs bench --duration 3s --sizes small` on 8 hosts.
+The median host's p99 latency was 860 to 909 µs against 885 to 950 µs on a mapped pool, and 3,473 to 3,736 µs against 3,506 to 3,670 µs on one server.

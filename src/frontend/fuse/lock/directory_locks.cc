@@ -114,14 +114,11 @@ void DirectoryLocks::remove_handle(uint64_t node_id, const PrepareWait& prepare_
   const std::shared_ptr<Directory> directory = position->second;
   table_lock.unlock();
 
-  // The polling thread releases each directory that is left here. A mapped host starts with one
-  // io_uring entry for each CPU, so the LoopbackClient's request can be queued behind this one.
-  const bool may_wait = file_system_.is_remote();
-  const auto lock = may_wait ? lock_mutex(directory->mutex, prepare_wait)
-                             : std::unique_lock(directory->mutex, std::try_to_lock);
   // A RELEASEDIR must not wait for a write-back, since it occupies one of the slots that WRITEs
-  // need.
-  if (!lock || !lock->owns_lock() || (!may_wait && directory->has_descriptor) ||
+  // need. Nor may it wait for the LoopbackClient, whose request can be queued behind its io_uring
+  // entry. The polling thread releases such a directory.
+  const std::unique_lock lock(directory->mutex, std::try_to_lock);
+  if (!lock || directory->has_descriptor || directory->may_have_outage_lock ||
       (directory->has_pool_lock && file_cache_.has_mappings())) {
     return wake_polling_thread();
   }
