@@ -21,4 +21,5 @@ That is a regression of the fix, and `operations/repeated_call_after_outage_give
 **Cost.** One more inspection of the caller for each confirmed directory, and one lookup if the call goes on. None without an outage.
 
 **Test.** `OutageEndTest`, of which the three renames across a replaced directory failed without the fix, and the `unlink` only on Linux 6.12. `operations/rename_at_end_of_outage_uses_moved_directory` is the original script.
+That test first replaced the directory just before the outage, and failed once in CI, probably because the daemon's background repair had followed the rename by then. It now does so in the outage, through the pool's file.
 The three faults have `rmdir_at_end_of_outage_uses_moved_directory`, `rename_at_end_of_outage_finds_directory_under_both_names` and `call_after_outage_in_moved_directory_gives_enomem` there.

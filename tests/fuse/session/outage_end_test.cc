@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "fuse/fixtures.h"
+#include "support/result_assertions.h"
 
 namespace poolfs::test {
 namespace {
@@ -28,10 +29,18 @@ class OutageEndTest : public ObservedMountTest {
     ASSERT_TRUE(wait_until([&] { return holder_->read_state() == 'T'; }));
   }
 
-  void replace_directory(const std::string& name) const {
-    std::filesystem::rename(remote_ / name, remote_ / "archive");
-    create_directories(remote_ / name / "tree");
-    write_file(remote_ / name / "result", "new " + name);
+  // The replacement itself follows in the outage, since the daemon would otherwise notice it.
+  void prepare_replacement(const std::string& name) {
+    create_directories(remote_ / "next/tree");
+    write_file(remote_ / "next/result", "new " + name);
+    replaced_name_ = name;
+  }
+
+  // Maps the file of the paused server.
+  void replace_directory() const {
+    const auto host = REQUIRE(FileSystem::join(REQUIRE(open_pool(remote_.parent_path() / "pool"))));
+    REQUIRE(host->rename({}, kRootInode, replaced_name_, kRootInode, "archive"));
+    REQUIRE(host->rename({}, kRootInode, "next", kRootInode, replaced_name_));
   }
 
   // The outage ends before the reply to the first LOOKUP of `name`. Returns the result of `body`.
@@ -44,6 +53,7 @@ class OutageEndTest : public ObservedMountTest {
     observed_->set_hook(FUSE_LOOKUP, name, end_outage, ObservedMount::HookTime::kBeforeReply);
     observed_cluster_->pause_server();
     EXPECT_FALSE(observed_->can_reach_pool());
+    if (!replaced_name_.empty()) replace_directory();
     const int result = run_in_process(body);
     EXPECT_TRUE(has_outage_ended_);
     end_outage();
@@ -61,33 +71,34 @@ class OutageEndTest : public ObservedMountTest {
     return rename((local_ / "staging" / name).c_str(), (local_ / "output" / name).c_str());
   }
 
+  std::string replaced_name_;
   std::optional<ForkedProcess> holder_;
   std::atomic<bool> has_outage_ended_ = false;
 };
 
 TEST_P(OutageEndTest, RenameUsesTheCurrentTargetDirectory) {
-  replace_directory("output");
+  prepare_replacement("output");
   repeat_across_outage_end("output", [&] { return rename_to_output("result"); });
   EXPECT_EQ(read_file(remote_ / "archive/result"), "output");
   EXPECT_EQ(read_file(remote_ / "output/result"), "staging");
 }
 
 TEST_P(OutageEndTest, RenameUsesTheCurrentSourceDirectory) {
-  replace_directory("staging");
+  prepare_replacement("staging");
   repeat_across_outage_end("staging", [&] { return rename_to_output("result"); });
   EXPECT_EQ(read_file(remote_ / "output/result"), "new staging");
 }
 
 TEST_P(OutageEndTest, RenameOntoAKnownDirectoryUsesTheCurrentParent) {
   write_file(remote_ / "staging/tree/file", "content");
-  replace_directory("output");
+  prepare_replacement("output");
   repeat_across_outage_end("output", [&] { return rename_to_output("tree"); });
   EXPECT_TRUE(is_empty(remote_ / "archive/tree"));
   EXPECT_EQ(read_file(remote_ / "output/tree/file"), "content");
 }
 
 TEST_P(OutageEndTest, UnlinkOfACachedEntryUsesTheCurrentDirectory) {
-  replace_directory("output");
+  prepare_replacement("output");
   repeat_across_outage_end("result", [&] { return unlink((local_ / "output/result").c_str()); });
   EXPECT_EQ(read_file(remote_ / "archive/result"), "output");
   EXPECT_FALSE(exists(remote_ / "output/result"));
