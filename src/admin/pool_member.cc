@@ -28,7 +28,7 @@ Result<void> set_replication_feature(const MappedPool& member, bool is_replicate
                             (is_replicated ? kReplicationFeature : 0);
   if (superblock.features == features) return {};
   if (!has_valid_checksum(superblock)) {
-    return make_error(EIO, "{}: the superblock has a wrong checksum", member.get_location());
+    return make_corruption_error("{}: the superblock has a wrong checksum", member.get_location());
   }
   superblock.features = features;
   superblock.checksum = compute_superblock_checksum(superblock);

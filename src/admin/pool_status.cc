@@ -5,7 +5,6 @@
 #include "format/records.h"
 #include "format/superblock.h"
 #include "fs/eviction/tree_records.h"
-#include "fs/eviction/tree_walker.h"
 #include "fs/reclaim/reclaim.h"
 #include "fs/reclaim/space_usage.h"
 #include "host/worker/worker_ownership.h"
@@ -89,8 +88,7 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
   const auto txn = std::make_unique<Transaction>(connection, std::nullopt);
   auto trees = load_cache_trees(*txn, index_cache);
   // `status` still shows the hosts of a pool whose cache tree word is damaged.
-  if (!trees && is_damage(trees.error()))
-    trees = std::vector{CacheTree{{}, {}, TreeDamage::kTreeRecord}};
+  if (is_corruption(trees)) trees = std::vector{CacheTree{{}, {}, TreeDamage::kTreeRecord}};
   for (const CacheTree& tree : TRY(std::move(trees))) {
     status.cache_trees.push_back(tree.get_status());
   }

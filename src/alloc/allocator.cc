@@ -144,8 +144,8 @@ Result<uint32_t> Allocator::add_units(const Reservation& units) {
     slot = std::find_if(values.begin(), values.end(), has_same_word) - values.begin();
   if (slot < slot_limit_) {
     if ((values_[slot] & units.mask) != 0) {
-      return make_error(EIO, "a {} of bitmap word {} has two owners", kHeapNames[units.heap],
-                        units.bitmap_index);
+      return make_corruption_error("a {} of bitmap word {} has two owners", kHeapNames[units.heap],
+                                   units.bitmap_index);
     }
     set_slot(slot, values_[slot] | units.mask);
     return slot;
@@ -235,7 +235,7 @@ std::optional<uint64_t> Allocator::get_next_unit(Heap heap) {
 Result<void> Allocator::free_range(Heap heap, uint64_t first_unit, uint64_t count) {
   const uint64_t end_unit = first_unit + count;
   if (end_unit > layout_.get_unit_count(heap)) {
-    return make_error(EIO, "{} {} is outside its heap", kHeapNames[heap], end_unit - 1);
+    return make_corruption_error("{} {} is outside its heap", kHeapNames[heap], end_unit - 1);
   }
   for (uint64_t unit = first_unit; unit < end_unit;) {
     const uint32_t first_bit = unit % kUnitsPerBitmapWord;

@@ -240,8 +240,8 @@ Result<void> Allocator::return_units(const PerHeap<uint32_t>& kept_counts, const
         const PoolOffset address = layout_.get_bitmap_word(units.heap, units.bitmap_index);
         const uint64_t bits = TRY(txn_.load(address));
         if ((bits & mask) != mask) {
-          return make_error(EIO, "a {} of bitmap word {} is both reserved and free",
-                            kHeapNames[units.heap], units.bitmap_index);
+          return make_corruption_error("a {} of bitmap word {} is both reserved and free",
+                                       kHeapNames[units.heap], units.bitmap_index);
         }
         TRY(txn_.store(address, bits ^ mask));
         TRY(add_usage(units.heap, -std::popcount(mask)));

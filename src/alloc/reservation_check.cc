@@ -26,8 +26,8 @@ Result<bool> check_reservation(ReconnectingConnection& connection, std::span<con
     const Word& word = words[slot];
     if (get_transaction_worker(get_transaction_id(word)) == worker &&
         get_transaction_id(word) > latest_transaction_id) {
-      return make_error(EIO, "the status word of worker {} is older than its reservation {}",
-                        static_cast<uint32_t>(worker), slot);
+      return make_corruption_error("the status word of worker {} is older than its reservation {}",
+                                   static_cast<uint32_t>(worker), slot);
     }
     if (word.value == 0) continue;
     const auto units = Reservation::decode(word.value);
@@ -41,8 +41,8 @@ Result<bool> check_reservation(ReconnectingConnection& connection, std::span<con
         (has_codes ? word.value == add_check_code(units.encode())
                    : TRY(is_allocated(connection, units)));
     if (!is_valid) {
-      return make_error(EIO, "reservation {} of worker {} has the invalid value {:#x}", slot,
-                        static_cast<uint32_t>(worker), word.value);
+      return make_corruption_error("reservation {} of worker {} has the invalid value {:#x}", slot,
+                                   static_cast<uint32_t>(worker), word.value);
     }
     bitmap_words.push_back(bitmap_word);
   }

@@ -33,8 +33,8 @@ Result<ExtendedAttributeMap> decode_extended_attributes(std::string_view bytes) 
     const size_t value_offset = kEntryHeaderSize + name_size;
     const size_t value_size = get_field(1) | get_field(2) << 8;
     if (value_offset + value_size > bytes.size()) {
-      return make_error(EIO, "an extended attribute of {} bytes exceeds the remaining {}",
-                        value_offset + value_size, bytes.size());
+      return make_corruption_error("an extended attribute of {} bytes exceeds the remaining {}",
+                                   value_offset + value_size, bytes.size());
     }
     attributes.emplace(bytes.substr(kEntryHeaderSize, name_size),
                        bytes.substr(value_offset, value_size));

@@ -20,6 +20,24 @@ tl::unexpected<Error> make_error(int code, fmt::format_string<Arguments...> form
       Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
 }
 
+// The error has the errno value that ErrorKind documents for `kind`.
+tl::unexpected<Error> make_error(ErrorKind kind, std::string message = {});
+
+template <typename... Arguments>
+tl::unexpected<Error> make_corruption_error(fmt::format_string<Arguments...> format,
+                                            Arguments&&... arguments) {
+  return make_error(ErrorKind::kCorruption,
+                    fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+template <typename T>
+bool is_corruption(const Result<T>& result) {
+  return has_error_kind(result, ErrorKind::kCorruption);
+}
+
+// Returns `error` with "<context>: " before its message.
+tl::unexpected<Error> add_error_context(std::string_view context, Error error);
+
 // Returns the current errno with the message "<context>: <text of errno>".
 tl::unexpected<Error> make_system_error(std::string_view context);
 

@@ -77,8 +77,8 @@ bool correct_one_bit(std::span<std::byte> record, const std::function<bool()>& i
 }
 
 [[gnu::cold]] Result<void> make_mismatch_error(size_t record_size) {
-  return make_error(EIO, "a record of {} bytes has a wrong checksum; see `poolfs fsck --help`",
-                    record_size);
+  return make_corruption_error(
+      "a record of {} bytes has a wrong checksum; see `poolfs fsck --help`", record_size);
 }
 
 }  // namespace

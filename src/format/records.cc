@@ -44,7 +44,7 @@ Result<EntryKey> decode_key(std::span<const std::byte> record) {
           {name, header.name_length}};
     }
   }
-  return make_error(EIO, "a record of {} bytes is shorter than its key", record.size());
+  return make_corruption_error("a record of {} bytes is shorter than its key", record.size());
 }
 
 std::optional<uint64_t> find_data_unit(const Layout& layout, const Extent& extent) {
@@ -59,13 +59,14 @@ Result<std::span<const Extent>> decode_extents(const Layout& layout,
   const auto extents = view_as_array<Extent>(bytes);
   if (height > kMaxTreeHeight || (height > 0 && extents.empty()) ||
       extents.size() > layout.get_geometry().extent_fanout) {
-    return make_error(EIO, "an extent node of height {} has {} entries", height, extents.size());
+    return make_corruption_error("an extent node of height {} has {} entries", height,
+                                 extents.size());
   }
   uint64_t next_block = 0;
   for (const Extent& extent : extents) {
     if (extent.first_block < next_block ||
         (height == 0 ? !is_valid_leaf(layout, extent) : extent.block_count != 0)) {
-      return make_error(EIO, "the extent at block {} is invalid", extent.first_block);
+      return make_corruption_error("the extent at block {} is invalid", extent.first_block);
     }
     next_block = extent.get_end_block() + (height > 0 ? 1 : 0);
   }
@@ -77,7 +78,7 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
   if (bytes.size() >= sizeof(KeyHeader)) record.kind = view_as_array<KeyHeader>(bytes).front().kind;
   const size_t header_size = record.get_stored_size();
   if (bytes.size() < header_size) {
-    return make_error(EIO, "an inode record has only {} bytes", bytes.size());
+    return make_corruption_error("an inode record has only {} bytes", bytes.size());
   }
   // Each copy has a constant size, so that the compiler inlines it.
   const bool has_origin = record.kind == RecordKind::kInodeWithOrigin;
@@ -89,7 +90,7 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
       (record.has_flag(kInvalidating) && !S_ISDIR(record.mode)) ||
       (record.is_unnamed() && (record.link_count != 0 || record.is_immutable())) ||
       (record.has_flag(kImmutable) && !S_ISREG(record.mode) && !S_ISDIR(record.mode))) {
-    return make_error(EIO, "the record of inode {} is invalid", to_integer(record.number));
+    return make_corruption_error("the record of inode {} is invalid", to_integer(record.number));
   }
   return DecodedInode{record,
                       TRY(decode_extents(layout, bytes.subspan(header_size), record.tree_height))};
@@ -98,13 +99,13 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
 Result<DecodedName> decode_name(std::span<const std::byte> bytes) {
   const EntryKey key = TRY(decode_key(bytes));
   if (key.kind != RecordKind::kName) {
-    return make_error(EIO, "an entry of directory {} has the record kind {}", to_integer(key.owner),
-                      static_cast<int>(key.kind));
+    return make_corruption_error("an entry of directory {} has the record kind {}",
+                                 to_integer(key.owner), static_cast<int>(key.kind));
   }
   const NameRecord& record = view_as_array<NameRecord>(bytes).front();
   if (key.name.empty() || record.listing_slot >= PageHeader::kSlotCount ||
       (record.inode != kNoInode && !is_valid_type(uint32_t{record.type} << kTypeShift))) {
-    return make_error(EIO, "an entry of directory {} is invalid", to_integer(key.owner));
+    return make_corruption_error("an entry of directory {} is invalid", to_integer(key.owner));
   }
   return DecodedName{record, key.name};
 }
@@ -113,7 +114,7 @@ Result<std::span<const ShardTableEntry>> decode_shard_table(const Layout& layout
                                                             std::span<const std::byte> bytes) {
   auto shards = view_as_array<ShardTableEntry>(bytes);
   if (shards.size() > kMaxDirectoryShardCount)
-    return make_error(EIO, "a directory has {} shards", shards.size());
+    return make_corruption_error("a directory has {} shards", shards.size());
   uint32_t highest_line = 0;
   for (const ShardTableEntry& shard : shards) highest_line = std::max(highest_line, shard.line);
   TRY(locate_unit(layout, Heap::kLine, highest_line));
@@ -121,20 +122,20 @@ Result<std::span<const ShardTableEntry>> decode_shard_table(const Layout& layout
 }
 
 Result<uint64_t> decode_shard_version(uint64_t value) {
-  if (value >> 55 != 0) return make_error(EIO, "a shard has the invalid version {}", value);
+  if (value >> 55 != 0) return make_corruption_error("a shard has the invalid version {}", value);
   return value;
 }
 
 Result<std::span<const LockEntry>> decode_locks(const Layout& layout,
                                                 std::span<const std::byte> bytes) {
   if (bytes.size() < sizeof(LockRecord) + sizeof(LockEntry)) {
-    return make_error(EIO, "a lock record has only {} bytes", bytes.size());
+    return make_corruption_error("a lock record has only {} bytes", bytes.size());
   }
   const auto locks = view_as_array<LockEntry>(bytes.subspan(sizeof(LockRecord)));
   for (const LockEntry& lock : locks) {
     if (static_cast<uint32_t>(lock.host) >= layout.get_geometry().max_hosts) {
-      return make_error(EIO, "a lock is owned by the unknown host {}",
-                        static_cast<uint32_t>(lock.host));
+      return make_corruption_error("a lock is owned by the unknown host {}",
+                                   static_cast<uint32_t>(lock.host));
     }
   }
   return locks;
@@ -149,7 +150,7 @@ Result<ExtendedAttributeMap> decode_attribute_record(std::span<const std::byte> 
 Result<CacheTreeRecord> decode_cache_tree(std::span<const std::byte> bytes) {
   const uint64_t index = to_integer(TRY(decode_key(bytes)).owner);
   if (index == 0 || index > kMaxCacheTreeCount) {
-    return make_error(EIO, "a cache tree has the invalid index {}", index);
+    return make_corruption_error("a cache tree has the invalid index {}", index);
   }
   return view_as_array<CacheTreeRecord>(bytes).front();
 }

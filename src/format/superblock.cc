@@ -96,7 +96,7 @@ Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock)
   const std::string& location = pool.get_location();
   if (superblock.format_version != kFormatVersion ||
       superblock.upgrade_state > UpgradeState::kCommitted || !has_valid_checksum(superblock)) {
-    return make_error(EIO, "{}: the superblock is corrupt (checksum mismatch)", location);
+    return make_corruption_error("{}: the superblock is corrupt (checksum mismatch)", location);
   }
   if (const uint64_t unknown_features = superblock.features & ~kSupportedFeatures) {
     return make_error(EINVAL,
@@ -105,11 +105,12 @@ Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock)
   }
   auto layout = superblock.compute_layout();
   if (const auto result = layout.and_then(std::bind_front(check_label, superblock)); !result) {
-    return make_error(EIO, "{}: the superblock is corrupt: {}", location, result.error().message);
+    return make_corruption_error("{}: the superblock is corrupt: {}", location,
+                                 result.error().message);
   }
   if (pool.get_member_count() == 1 && superblock.get_file_size() > pool.get_size()) {
-    return make_error(EIO, "{}: the pool is truncated: it has {} of its {} bytes", location,
-                      pool.get_size(), superblock.get_file_size());
+    return make_corruption_error("{}: the pool is truncated: it has {} of its {} bytes", location,
+                                 pool.get_size(), superblock.get_file_size());
   }
   return layout;
 }

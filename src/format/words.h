@@ -67,7 +67,7 @@ class RecordReference {
 
   Result<PoolOffset> locate(const Layout& layout) const {
     if (get_unit() >= layout.get_unit_count(get_heap()) || get_size() > kUnitSizes[get_heap()]) {
-      return make_error(EIO, "record reference {:#x} is outside its heap", value_);
+      return make_corruption_error("record reference {:#x} is outside its heap", value_);
     }
     return layout.get_unit(get_heap(), get_unit());
   }
@@ -246,7 +246,7 @@ inline constexpr uint64_t kHasPage = uint64_t{1} << 62;
 // Returns the address of a word line or listing page whose index was read from the pool.
 inline Result<PoolOffset> locate_unit(const Layout& layout, Heap heap, uint64_t unit) {
   if (unit >= layout.get_unit_count(heap)) {
-    return make_error(EIO, "{} {} is outside its heap", kHeapNames[heap], unit);
+    return make_corruption_error("{} {} is outside its heap", kHeapNames[heap], unit);
   }
   return layout.get_unit(heap, unit);
 }

@@ -21,39 +21,40 @@ bool is_range_inside(uint64_t offset, uint64_t size, uint64_t begin, uint64_t en
 }
 
 tl::unexpected<Error> make_inode_error(InodeNumber inode, std::string_view cause) {
-  return make_error(EIO, "base image inode {} is damaged: {}", static_cast<uint64_t>(inode), cause);
+  return make_corruption_error("base image inode {} is damaged: {}", static_cast<uint64_t>(inode),
+                               cause);
 }
 
 Result<void> validate_header(const ImageHeader& header, uint64_t region_size) {
   if (header.magic != kImageMagic) {
-    return make_error(EIO, "base image header is damaged: wrong magic number");
+    return make_corruption_error("base image header is damaged: wrong magic number");
   }
   if (header.checksum != compute_image_record_checksum(header, 0)) {
-    return make_error(EIO, "base image header is damaged: checksum mismatch");
+    return make_corruption_error("base image header is damaged: checksum mismatch");
   }
   if (header.version != kImageVersion) {
-    return make_error(EIO, "base image version {} differs from supported version {}",
-                      header.version, kImageVersion);
+    return make_corruption_error("base image version {} differs from supported version {}",
+                                 header.version, kImageVersion);
   }
   if (header.inode_count > kMaxImageInodeCount) {
-    return make_error(EIO, "the base image has {} inodes, but at most {} are supported",
-                      header.inode_count, kMaxImageInodeCount);
+    return make_corruption_error("the base image has {} inodes, but at most {} are supported",
+                                 header.inode_count, kMaxImageInodeCount);
   }
   if (header.inode_count == 0 ||
       get_image_inode_offset(uint64_t{header.inode_count} + 1) > header.data_offset ||
       header.data_offset > header.size || header.size > region_size) {
-    return make_error(EIO,
-                      "base image header is damaged: {} inodes, data offset {} and size {} do not "
-                      "fit into a region of {} bytes",
-                      header.inode_count, header.data_offset, header.size, region_size);
+    return make_corruption_error(
+        "base image header is damaged: {} inodes, data offset {} and size {} do not "
+        "fit into a region of {} bytes",
+        header.inode_count, header.data_offset, header.size, region_size);
   }
   const uint64_t data_end = header.data_checksum_offset;
   if (data_end != 0 &&
       !is_range_inside(data_end,
                        divide_up(data_end - header.data_offset, kBlockSize) * sizeof(uint32_t),
                        header.data_offset, header.size)) {
-    return make_error(EIO, "base image header is damaged: the checksums at offset {} do not fit",
-                      data_end);
+    return make_corruption_error(
+        "base image header is damaged: the checksums at offset {} do not fit", data_end);
   }
   return {};
 }
@@ -189,7 +190,8 @@ struct ImageReader::State {
       block_count = extent.get_end_block();
     }
     if (!extents.empty() && block_count * kBlockSize < get_checksums_size())
-      return make_error(EIO, "the checksum file of the base image lacks block {}", block_count);
+      return make_corruption_error("the checksum file of the base image lacks block {}",
+                                   block_count);
     return {};
   }
 
@@ -197,8 +199,8 @@ struct ImageReader::State {
   Result<uint64_t> locate_data(PoolOffset offset, size_t size) const {
     const uint64_t begin = to_integer(region.offset);
     if (!is_range_inside(to_integer(offset), size, begin, begin + region.size)) {
-      return make_error(EIO, "{} bytes at pool offset {} are outside the base image", size,
-                        to_integer(offset));
+      return make_corruption_error("{} bytes at pool offset {} are outside the base image", size,
+                                   to_integer(offset));
     }
     return to_integer(offset) - begin;
   }
@@ -208,8 +210,8 @@ struct ImageReader::State {
                                   std::span<const Extent> extents = {}) {
     if (output.empty()) return {};
     if (!is_range_inside(offset, output.size(), header.data_offset, header.get_data_end())) {
-      return make_error(EIO, "{} bytes at offset {} are outside the data of the base image",
-                        output.size(), offset);
+      return make_corruption_error("{} bytes at offset {} are outside the data of the base image",
+                                   output.size(), offset);
     }
     const uint64_t first_block = (offset - header.data_offset) / kBlockSize;
     const uint64_t begin = header.data_offset + first_block * kBlockSize;
@@ -226,7 +228,7 @@ struct ImageReader::State {
       TRY(ExtentReader(reader, extents).read_bytes(PoolOffset{checksum_offset}, checksum_bytes));
     }
     if (compute_image_data_checksums(blocks, first_block) != checksums) {
-      return make_error(EIO, "a data block of the base image has a wrong checksum");
+      return make_corruption_error("a data block of the base image has a wrong checksum");
     }
     std::memcpy(output.data(), &blocks[offset - begin], output.size());
     return {};
@@ -247,7 +249,8 @@ Result<std::unique_ptr<ImageReader>> ImageReader::open(PoolReader& reader, Regio
                                                        size_t cache_size) {
   ImageHeader header;
   if (region.size < sizeof(header)) {
-    return make_error(EIO, "base image region of {} bytes is smaller than a header", region.size);
+    return make_corruption_error("base image region of {} bytes is smaller than a header",
+                                 region.size);
   }
   TRY(reader.read_bytes(region.offset, std::as_writable_bytes(std::span(&header, 1))));
   TRY(validate_header(header, region.size));

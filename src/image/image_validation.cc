@@ -31,12 +31,12 @@ Result<std::vector<InodeSummary>> summarize_inodes(const ImageReader& image, Poo
     if (!S_ISDIR(attributes.mode)) continue;
     // Disjoint directories bound the total work of listing all of them.
     if (to_integer(inode.data_offset) < directories_end) {
-      return make_error(EIO, "base image inode {} is damaged: it overlaps another directory",
-                        number);
+      return make_corruption_error("base image inode {} is damaged: it overlaps another directory",
+                                   number);
     }
     directories_end = to_integer(inode.data_offset) + get_image_index_size(inode.entry_count);
     if (attributes.is_sealed && !attributes.is_pinned) {
-      return make_error(EIO, "base image inode {} is damaged: it must be pinned", number);
+      return make_corruption_error("base image inode {} is damaged: it must be pinned", number);
     }
   }
   return summaries;
@@ -48,8 +48,8 @@ Result<void> match_entries(std::vector<DirectoryEntry> entries, uint64_t number,
   const auto duplicate = std::ranges::adjacent_find(entries, {}, &DirectoryEntry::name);
   InodeSummary& directory = summaries[number];
   const auto make_entry_error = [&](const DirectoryEntry& entry, std::string_view cause) {
-    return make_error(EIO, "base image inode {} is damaged: entry \"{}\" for inode {} {}", number,
-                      entry.name, static_cast<uint64_t>(entry.inode), cause);
+    return make_corruption_error("base image inode {} is damaged: entry \"{}\" for inode {} {}",
+                                 number, entry.name, static_cast<uint64_t>(entry.inode), cause);
   };
   if (duplicate != entries.end()) return make_entry_error(*duplicate, "occurs twice");
   --directory.unmatched_link_count;  // For ".".
@@ -82,8 +82,8 @@ Result<void> validate_image_tree(const ImageReader& image, PoolReader& reader) {
   }
   for (uint64_t number = 1; number < summaries.size(); ++number) {
     if (summaries[number].unmatched_link_count != 0 || summaries[number].parent != 0) {
-      return make_error(EIO, "base image inode {} is damaged: link count differs from its names",
-                        number);
+      return make_corruption_error(
+          "base image inode {} is damaged: link count differs from its names", number);
     }
   }
   return {};

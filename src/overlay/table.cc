@@ -367,9 +367,8 @@ Result<TableEntry> find_damaged_entry(Transaction& txn, const EntryKey& key) {
     }
   }
   if (match_count != 1) {
-    return make_error(EIO,
-                      "{} table slots have the tag of a damaged record; see `poolfs fsck --help`",
-                      match_count);
+    return make_corruption_error(
+        "{} table slots have the tag of a damaged record; see `poolfs fsck --help`", match_count);
   }
   entry.is_present = true;
   return entry;

@@ -144,8 +144,8 @@ Result<void> Transaction::commit() {
       abandon_commit();
       if (outcome.error().code == ETIMEDOUT) return outcome;
       connection_.get_pool_context().is_fenced = true;
-      return make_error(EIO, "the outcome of a commit is unknown: {}",
-                        describe_error(outcome.error()));
+      return make_error(ErrorKind::kOutcomeUnknown,
+                        "the outcome of a commit is unknown: " + describe_error(outcome.error()));
     }
     TRY(std::move(outcome));
   }

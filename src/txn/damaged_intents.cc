@@ -9,11 +9,11 @@ Result<void> resolve_unless_damaged(ReconnectingConnection& connection, PoolOffs
                                     Word& word) {
   while (!is_clean(word)) {
     auto result = resolve_word(connection, address, word);
-    if (result || result.error().code != EIO) {
+    if (!is_corruption(result)) {
       word = TRY(std::move(result));
       break;
     }
-    // EIO means a damaged word or a lost pool. Only in the second case does a plain load fail too.
+    // The word may have changed since the failed attempt.
     const Word previous_word = word;
     auto load = PoolOperation::make_load(address, {&word, 1});
     TRY(connection.execute_reads({&load, 1}));

@@ -123,8 +123,8 @@ Result<Word> resolve_word(ReconnectingConnection& connection, PoolOffset address
     TRY(help_transaction(connection, get_transaction_id(word)));
     word = TRY(load_raw_word(connection, address));
     if (word == intent_word) {
-      return make_error(EIO, "the word at offset {} has a write intent that no transaction owns",
-                        to_integer(address));
+      return make_corruption_error(
+          "the word at offset {} has a write intent that no transaction owns", to_integer(address));
     }
   }
   return word;

@@ -15,11 +15,11 @@ Result<void> CheckPass::check_directory_tree(const InodeRecord& directory) const
   if (tree == 0) return {};
   const auto root = cache_tree_roots_.find(tree);
   if (root == cache_tree_roots_.end()) {
-    return make_error(EIO, "its cache tree {} has no record", tree);
+    return make_corruption_error("its cache tree {} has no record", tree);
   }
   if (root->second != directory.number && get_cache_tree(directory.parent) != tree) {
-    return make_error(EIO, "it is in cache tree {}, but its parent {} is not", tree,
-                      to_integer(directory.parent));
+    return make_corruption_error("it is in cache tree {}, but its parent {} is not", tree,
+                                 to_integer(directory.parent));
   }
   return {};
 }
@@ -27,8 +27,8 @@ Result<void> CheckPass::check_directory_tree(const InodeRecord& directory) const
 Result<void> CheckPass::check_cache_tree_roots() const {
   for (const auto& [tree, root] : cache_tree_roots_) {
     if (get_cache_tree(root) != tree) {
-      return make_error(EIO, "the root {} of cache tree {} is no directory of that tree",
-                        to_integer(root), tree);
+      return make_corruption_error("the root {} of cache tree {} is no directory of that tree",
+                                   to_integer(root), tree);
     }
   }
   return {};

@@ -18,8 +18,7 @@ Result<std::vector<std::string>> CheckPass::check_image_data(size_t max_error_co
                                 std::span(buffer).first(std::min(buffer.size(), size - offset)));
     }
     if (result) continue;
-    if (result.error().code != EIO || result.error().is_outage)
-      return tl::make_unexpected(result.error());
+    if (!is_corruption(result)) return tl::make_unexpected(result.error());
     errors.push_back(fmt::format("inode {}: {}", number, describe_error(result.error())));
   }
   return errors;

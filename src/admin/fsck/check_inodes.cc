@@ -29,7 +29,7 @@ Result<bool> CheckPass::confirm_node_corrections(SlotIndex slot) {
   trial.pool_counts_ = &owner_counts_;
   const Result<void> result =
       trial.account_inode({tree->second.record, tree->second.root}, slot, {});
-  if (!result && result.error().code == EIO && !result.error().is_outage) return false;
+  if (is_corruption(result)) return false;
   TRY(result);
   return true;
 }
@@ -40,7 +40,7 @@ Result<void> CheckPass::check_blocks_leaked(std::span<const Extent> leaves) cons
     const std::optional<uint64_t> unit = find_data_unit(layout_, extent);
     for (uint64_t index = 0; unit && index < extent.block_count; ++index) {
       if (!pool_counts_->is_leaked(Heap::kData, *unit + index))
-        return make_error(EIO, "data block {} is free or has another owner", *unit + index);
+        return make_corruption_error("data block {} is free or has another owner", *unit + index);
     }
   }
   return {};
@@ -89,12 +89,12 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot,
   if (is_base_inode(record.number) && !totals.maps_image)
     unused_base_contents_.insert(record.number);
   if (totals.block_count != record.block_count) {
-    return make_error(EIO, "it records {} blocks, but maps {}", record.block_count,
-                      totals.block_count);
+    return make_corruption_error("it records {} blocks, but maps {}", record.block_count,
+                                 totals.block_count);
   }
   if (totals.written_end_block > divide_up(record.size, kBlockSize) &&
       !record.has_flag(kHasExcessBlocks)) {
-    return make_error(EIO, "it maps blocks beyond its size of {} bytes", record.size);
+    return make_corruption_error("it maps blocks beyond its size of {} bytes", record.size);
   }
   return {};
 }
@@ -103,14 +103,14 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
                                         OwnerCounts::Category category, BlockTotals& totals) {
   for (const Extent& extent : node) {
     if (extent.first_block < totals.end_block)
-      return make_error(EIO, "extents overlap at block {}", extent.first_block);
+      return make_corruption_error("extents overlap at block {}", extent.first_block);
     if (height > 0) {
       const auto storage = TRY(copy_record(extent.target, category));
       const auto child =
           TRY(decode_extents(layout_, std::as_bytes(std::span(storage)), height - 1));
       if (child.front().first_block != extent.first_block) {
-        return make_error(EIO, "the extent node at block {} does not match its parent",
-                          extent.first_block);
+        return make_corruption_error("the extent node at block {} does not match its parent",
+                                     extent.first_block);
       }
       if (pool_counts_ != nullptr && has_damaged_node_ && height == 1)
         TRY(check_blocks_leaked(child));
@@ -189,8 +189,8 @@ Result<PageHeader> CheckPass::account_page(InodeNumber directory, uint64_t page,
     expected.full_mask |= uint32_t{is_full} << slot;
   }
   if (expected.used_mask == 0 || expected.encode() != words[0].value) {
-    return make_error(EIO, "the header of listing page {} does not match its slots or its parent",
-                      page);
+    return make_corruption_error(
+        "the header of listing page {} does not match its slots or its parent", page);
   }
   return expected;
 }
@@ -205,7 +205,7 @@ bool CheckPass::has_matching_counts(const InodeSummary& directory) const {
 }
 
 Result<void> CheckPass::check_inode(InodeNumber number, const InodeSummary& summary) {
-  if (!summary.record) return make_error(EIO, "its names have changed, but it has no record");
+  if (!summary.record) return make_corruption_error("its names have changed, but it has no record");
   const InodeRecord& record = *summary.record;
   const bool is_directory = S_ISDIR(record.mode);
   ImageInode base;
@@ -220,8 +220,8 @@ Result<void> CheckPass::check_inode(InodeNumber number, const InodeSummary& summ
   if (has_lost_whiteouts) {
     lost_whiteout_count_ += summary.name_count + base_name_count - record.link_count;
   } else if (summary.name_count + base_name_count != record.link_count) {
-    return make_error(EIO, "it has {} names, but a link count of {}",
-                      summary.name_count + base_name_count, record.link_count);
+    return make_corruption_error("it has {} names, but a link count of {}",
+                                 summary.name_count + base_name_count, record.link_count);
   }
   if (!is_directory) return {};
   if (record.has_flag(kDeleting) || record.has_flag(kDeleted)) {
@@ -229,16 +229,16 @@ Result<void> CheckPass::check_inode(InodeNumber number, const InodeSummary& summ
     return {};
   }
   if (!has_matching_counts(summary)) {
-    return make_error(EIO, "the counts of its shards do not match its entries");
+    return make_corruption_error("the counts of its shards do not match its entries");
   }
   if (record.is_orphan()) {
     return base.entry_count + summary.entry_count == 0
                ? Result<void>()
-               : make_error(EIO, "it is removed, but has entries");
+               : make_corruption_error("it is removed, but has entries");
   }
   if (record.parent !=
       (summary.naming_directory != kNoInode ? summary.naming_directory : base.parent)) {
-    return make_error(EIO, "its parent {} does not have its name", to_integer(record.parent));
+    return make_corruption_error("its parent {} does not have its name", to_integer(record.parent));
   }
   TRY(check_directory_tree(record));
   return check_reachable(number);
@@ -248,7 +248,7 @@ Result<void> CheckPass::check_reachable(InodeNumber directory) {
   std::vector<InodeSummary*> chain;
   for (uint64_t depth = 0; directory != kRootInode; ++depth) {
     if (depth > inodes_.size() + image_.get_inode_count())
-      return make_error(EIO, "it is part of a cycle");
+      return make_corruption_error("it is part of a cycle");
     const auto summary = inodes_.find(directory);
     if (summary == inodes_.end() || !summary->second.record) {
       directory = TRY(image_.read_inode(connection_, directory)).parent;
@@ -265,8 +265,9 @@ Result<void> CheckPass::check_reachable(InodeNumber directory) {
 Result<void> CheckPass::check_attribute_records() const {
   for (const auto& [inode, missing_count] : missing_attribute_counts_) {
     if (missing_count == 0) continue;
-    return make_error(EIO, "inode {} has {}", to_integer(inode),
-                      missing_count > 0 ? "the flag, but no record" : "a record, but not the flag");
+    return make_corruption_error(
+        "inode {} has {}", to_integer(inode),
+        missing_count > 0 ? "the flag, but no record" : "a record, but not the flag");
   }
   return {};
 }

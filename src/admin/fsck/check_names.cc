@@ -8,8 +8,8 @@ namespace {
 
 Result<void> check_serial_number(uint32_t name_serial_number, uint32_t inode_serial_number) {
   if (name_serial_number == inode_serial_number) return {};
-  return make_error(EIO, "a name has the serial number {}, but its inode has {}",
-                    name_serial_number, inode_serial_number);
+  return make_corruption_error("a name has the serial number {}, but its inode has {}",
+                               name_serial_number, inode_serial_number);
 }
 
 }  // namespace
@@ -21,8 +21,8 @@ Result<void> CheckPass::check_names() {
   const auto report_slots_before = [&](uint64_t position) -> Result<void> {
     for (; listed != listing_slots_.end() && listed->position < position; ++listed) {
       TRY(record_error(
-          make_error(EIO, "listing page {} refers to a record that is not in the table",
-                     listed->position / kWordsPerPage),
+          make_corruption_error("listing page {} refers to a record that is not in the table",
+                                listed->position / kWordsPerPage),
           false, [&] { return fmt::format("directory {}", to_integer(listed->directory)); }));
     }
     return {};
@@ -47,7 +47,8 @@ Result<void> CheckPass::check_name(const NameSummary& name, bool is_listed) {
   const uint32_t type = uint32_t{record.type} << kTypeShift;
   if (!has_inode_summary(record.inode, type))
     file_names_.push_back({record.inode, type, record.serial_number});
-  if (!is_listed) return make_error(EIO, "it is missing from listing page {}", record.listing_page);
+  if (!is_listed)
+    return make_corruption_error("it is missing from listing page {}", record.listing_page);
   const InodeSummary& parent = inodes_[record.parent];
   const bool has_valid_insert_version =
       record.insert_version.get_shard_index() < parent.shard_versions.size() &&
@@ -56,13 +57,13 @@ Result<void> CheckPass::check_name(const NameSummary& name, bool is_listed) {
   // Freeing a directory removes its shards in several transactions, so a remaining name may refer
   // to a shard that is gone.
   if (!has_valid_insert_version && !(parent.record && parent.record->has_flag(kDeleting))) {
-    return make_error(EIO, "it was inserted after its shard's version");
+    return make_corruption_error("it was inserted after its shard's version");
   }
   if (record.inode == kNoInode) return check_serial_number(record.serial_number, 0);
   if (!has_inode_summary(record.inode, type)) return {};
   const auto& inode = inodes_[record.inode].record;
   if (!inode || (inode->mode & S_IFMT) != type) {
-    return make_error(EIO, "the overlay has no such inode of its type");
+    return make_corruption_error("the overlay has no such inode of its type");
   }
   return check_serial_number(record.serial_number, inode->get_serial_number());
 }
@@ -92,10 +93,10 @@ Result<void> CheckPass::check_file_links() {
           {summary.number, static_cast<uint32_t>(summary.link_count - name_count)});
       --unexplained_error_count_;
     }
-    const auto error =
-        has_record ? make_error(EIO, "it has {} names, but a link count of {}", name_count,
-                                summary.link_count)
-                   : make_error(EIO, "it has {} names, but no record of their type", name_count);
+    const auto error = has_record ? make_corruption_error("it has {} names, but a link count of {}",
+                                                          name_count, summary.link_count)
+                                  : make_corruption_error(
+                                        "it has {} names, but no record of their type", name_count);
     TRY(record_error(error, false, describe_object));
   }
   return {};

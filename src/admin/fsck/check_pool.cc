@@ -33,7 +33,7 @@ Result<void> check_hosts(ReconnectingConnection& connection) {
   const auto hosts = TRY(load_host_table(connection));
   for (size_t index = 0; index < hosts.size(); ++index) {
     if (hosts[index].get_record().state > HostState::kDead) {
-      return make_error(EIO, "host {} has an invalid state", index);
+      return make_corruption_error("host {} has an invalid state", index);
     }
   }
   const Layout& layout = connection.get_layout();
@@ -48,7 +48,8 @@ Result<void> check_hosts(ReconnectingConnection& connection) {
 
 Result<void> CheckPass::add_error(const Error& error, bool is_local,
                                   const std::function<std::string()>& describe_object) {
-  if (error.code != EIO && error.code != ESTALE) return tl::make_unexpected(error);
+  if (error.kind != ErrorKind::kCorruption && error.code != ESTALE)
+    return tl::make_unexpected(error);
   ++unexplained_error_count_;
   std::vector<std::string>& errors = is_local ? local_errors_ : global_errors_;
   if (errors.size() < kMaxErrorCount) {
@@ -93,8 +94,8 @@ Result<void> CheckPass::check_structures() {
   TRY(record_error(check_attribute_records(), false, [] { return "extended attributes"; }));
   if (lost_whiteout_count_ != 0) {
     TRY(record_error(
-        make_error(EIO, "link counts differ from their names by {}", lost_whiteout_count_), false,
-        [] { return "base inodes"; }));
+        make_corruption_error("link counts differ from their names by {}", lost_whiteout_count_),
+        false, [] { return "base inodes"; }));
   }
   TRY(record_error(owner_counts_.claim_reservations(connection_), false,
                    [] { return "reservations"; }));

@@ -96,7 +96,7 @@ Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
   const uint32_t position = get_slot_position(value);
   if (get_slot_tag(value) != make_slot_tag(hash.fingerprint, position) ||
       hash.get_bucket(geometry, position) != static_cast<uint64_t>(slot) / kWordsPerBucket) {
-    return make_error(EIO, "the key of its record does not hash to this slot");
+    return make_corruption_error("the key of its record does not hash to this slot");
   }
   if (key.kind == RecordKind::kName) {
     TRY(decode_name(record));
@@ -154,7 +154,8 @@ Result<void> CheckPass::account_name(const DecodedName& name, RecordReference re
   }
   if (hidden_entry) count_name(hidden_entry->inode, hidden_entry->type, -1);
   if (record.inode == kNoInode) {
-    return hidden_entry ? Result<void>() : make_error(EIO, "the whiteout hides no base entry");
+    return hidden_entry ? Result<void>()
+                        : make_corruption_error("the whiteout hides no base entry");
   }
   ++counts_.name_count;
   const uint32_t type = uint32_t{record.type} << kTypeShift;
@@ -166,16 +167,16 @@ Result<void> CheckPass::account_name(const DecodedName& name, RecordReference re
 Result<void> CheckPass::check_bucket_versions_and_keys() {
   for (const auto& [bucket, bucket_version] : bucket_versions_) {
     if (bucket_version.first != bucket_version.second) {
-      return make_error(
-          EIO, "the bucket version of bucket {} is {:#x}, but its overflow entries require {:#x}",
+      return make_corruption_error(
+          "the bucket version of bucket {} is {:#x}, but its overflow entries require {:#x}",
           bucket, bucket_version.first, bucket_version.second);
     }
   }
   std::ranges::sort(key_hashes_);
   if (const auto duplicate = std::ranges::adjacent_find(key_hashes_);
       duplicate != key_hashes_.end()) {
-    return make_error(EIO, "a key with home bucket {} has two entries",
-                      duplicate->second >> kMaxFingerprintBits);
+    return make_corruption_error("a key with home bucket {} has two entries",
+                                 duplicate->second >> kMaxFingerprintBits);
   }
   key_hashes_ = decltype(key_hashes_)();
   return {};
@@ -186,8 +187,8 @@ Result<void> CheckPass::check_reclaim_bitmap() {
   std::vector<SlotIndex> differences;
   std::ranges::set_symmetric_difference(slots, slots_to_reclaim_, std::back_inserter(differences));
   if (differences.empty()) return {};
-  return make_error(EIO, "the bit of table slot {} does not match its entry",
-                    static_cast<uint64_t>(differences.front()));
+  return make_corruption_error("the bit of table slot {} does not match its entry",
+                               static_cast<uint64_t>(differences.front()));
 }
 
 }  // namespace poolfs

@@ -77,7 +77,7 @@ Result<std::string> apply_step(Context& context, const NameOfDamagedFile& file) 
   Inode directory = TRY(load_directory(context, record.parent));
   Name name = TRY(find_name(context, directory, file.name));
   if (name.inode != record.inode || TRY(has_slot_changed(context, file.inode_slot)))
-    return make_error(ECANCELED);
+    return make_error(ErrorKind::kPreconditionFailed);
   TRY(remove_name(context, TRY(enter_shard(context, directory)), name));
   TRY(context.txn.add_to_write_set(context.layout.get_slot(file.inode_slot.slot)));
   if (file.is_last_name)
@@ -88,14 +88,15 @@ Result<std::string> apply_step(Context& context, const NameOfDamagedFile& file) 
 }
 
 Result<std::string> apply_step(Context& context, const DamagedOrphan& file) {
-  if (TRY(has_slot_changed(context, file.inode_slot))) return make_error(ECANCELED);
+  if (TRY(has_slot_changed(context, file.inode_slot)))
+    return make_error(ErrorKind::kPreconditionFailed);
   TRY(replace_by_orphan(context, file));
   return fmt::format("removed inode {}, which is damaged and has no name", to_integer(file.inode));
 }
 
 Result<std::string> apply_step(Context& context, const ExcessLinks& links) {
   Inode inode = TRY(load_inode(context, links.inode));
-  if (inode.record.link_count < links.count) return make_error(ECANCELED);
+  if (inode.record.link_count < links.count) return make_error(ErrorKind::kPreconditionFailed);
   inode.record.link_count -= links.count;
   // The lost names may have been the file's only ones in its cache tree.
   if (inode.record.link_count > 0 && inode.record.cache_tree != 0)

@@ -24,7 +24,7 @@ Result<void> OwnerCounts::claim_units(Heap heap, uint64_t first_unit, uint64_t c
   TRY(locate_unit(layout_, heap, first_unit + count - 1));
   for (uint64_t unit = first_unit; unit < first_unit + count; ++unit) {
     if (is_claimed_[heap][unit])
-      return make_error(EIO, "{} {} has two owners", kHeapNames[heap], unit);
+      return make_corruption_error("{} {} has two owners", kHeapNames[heap], unit);
     is_claimed_[heap][unit] = true;
     if (category == &HeapAccount::reserved) is_reserved_[heap][unit] = true;
     ++(accounts_[heap].*category);
@@ -46,7 +46,8 @@ Result<void> OwnerCounts::claim_reservations(ReconnectingConnection& connection)
     TRY(load_batch(connection, loads));
     for (const Word& word : words) {
       const auto units = Reservation::decode(word.value);
-      if (units.mask == 0 && word.value != 0) return make_error(EIO, "a reservation has no units");
+      if (units.mask == 0 && word.value != 0)
+        return make_corruption_error("a reservation has no units");
       for (uint32_t mask = units.mask; mask != 0; mask &= mask - 1) {
         TRY(claim_units(units.heap,
                         uint64_t{units.bitmap_index} * kUnitsPerBitmapWord + std::countr_zero(mask),
@@ -100,15 +101,15 @@ Result<void> OwnerCounts::compare_with_bitmap(ReconnectingConnection& connection
       if (!is_free && !is_claimed_[heap][unit]) add_leaked_unit(heap, unit);
       if (is_free && is_claimed_[heap][unit] && first_mismatch) {
         first_mismatch =
-            make_error(EIO, "{} {} is in use, but marked free", kHeapNames[heap], unit);
+            make_corruption_error("{} {} is in use, but marked free", kHeapNames[heap], unit);
       }
     }
   }
   TRY(std::move(first_mismatch));
   const uint64_t used_count = TRY(load_heap_usage(connection))[heap].used;
   if (used_count != account.capacity - account.free) {
-    return make_error(EIO, "the usage words count {} units, but the bitmap has {}", used_count,
-                      account.capacity - account.free);
+    return make_corruption_error("the usage words count {} units, but the bitmap has {}",
+                                 used_count, account.capacity - account.free);
   }
   return heap == Heap::kLine || heap == Heap::kPage ? check_unused_words(connection, heap)
                                                     : Result<void>();
@@ -125,7 +126,8 @@ Result<void> OwnerCounts::check_unused_words(ReconnectingConnection& connection,
       if (words[index].value == 0) continue;
       const uint64_t unit = (start + index) / words_per_unit;
       if (!is_claimed_[heap][unit] || is_reserved_[heap][unit]) {
-        return make_error(EIO, "the unused {} {} has a word that is not 0", kHeapNames[heap], unit);
+        return make_corruption_error("the unused {} {} has a word that is not 0", kHeapNames[heap],
+                                     unit);
       }
     }
   }

@@ -1,6 +1,5 @@
 // Derives the steps of drop_records.h from an exact pass.
 #include "admin/fsck/check_pass.h"
-#include "fs/eviction/tree_walker.h"
 
 namespace poolfs {
 namespace {
@@ -20,7 +19,7 @@ Result<std::vector<DirectoryEntry>> CheckPass::list_base_entries(InodeNumber dir
   auto entries = image_.read_inode(connection_, directory).and_then([&](const ImageInode& inode) {
     return image_.list_entries(connection_, inode);
   });
-  if (!entries && is_damage(entries.error())) return {};
+  if (is_corruption(entries)) return {};
   return entries;
 }
 

@@ -8,7 +8,6 @@
 #include "fs/directory/names.h"
 #include "fs/eviction/budget.h"
 #include "fs/eviction/tree_records.h"
-#include "fs/eviction/tree_walker.h"
 #include "fs/runtime/joined_volume.h"
 
 namespace poolfs {
@@ -26,7 +25,7 @@ Result<uint64_t> remove_unchanged_file(Context& context, const CheckPass::FileNa
   Name name = TRY(find_name(context, directory, file.name));
   Inode inode = TRY(load_named_inode(context, name));
   if (name.inode != file.inode || inode.content_version != content_version)
-    return make_error(ECANCELED, "it has changed since the check");
+    return make_error(ErrorKind::kPreconditionFailed, "it has changed since the check");
   const DirectoryShard shard = TRY(enter_shard(context, directory));
   TRY(drop_link(context, name, inode));
   TRY(remove_name(context, shard, name));
@@ -81,7 +80,7 @@ class PoolRepair {
       const Result<bool> is_corrected = run_change([&](Context& context) {
         return correct_one_record(context.worker, slot, corrects_nodes);
       });
-      if ((!is_corrected && is_corrected.error().code == EIO) || !TRY(is_corrected)) continue;
+      if (is_corruption(is_corrected) || !TRY(is_corrected)) continue;
       changes_.push_back(fmt::format("corrected a flipped bit in a record of table slot {}",
                                      static_cast<uint64_t>(slot)));
     }
@@ -93,7 +92,7 @@ class PoolRepair {
     TreeIndexCache cache;
     const auto txn = std::make_unique<Transaction>(connection_, std::nullopt);
     auto trees = load_cache_trees(*txn, cache);
-    if (!trees && is_damage(trees.error())) return false;
+    if (is_corruption(trees)) return false;
     for (const CacheTree& tree : TRY(std::move(trees))) {
       // A tree of an earlier version is no reason to join its pool.
       const bool needs_recount =
@@ -101,7 +100,7 @@ class PoolRepair {
           (tree.damage == TreeDamage::kNone && joined_ && tree.record.has_verified_files == 0);
       if (!needs_recount) continue;
       const auto result = update_tree_records(*TRY(join_volume()), {}, tree.record.root, {});
-      if (!result && (is_damage(result.error()) || result.error().code == ESTALE)) continue;
+      if (!result && (is_corruption(result) || result.error().code == ESTALE)) continue;
       TRY(result);
       if (recounted_trees_.insert(tree.get_index()).second)
         changes_.push_back(fmt::format("recounted the usage of cache tree {}", tree.get_index()));
@@ -120,7 +119,7 @@ class PoolRepair {
         TRY(context.txn.store(repair_word, count + 1));
         return apply_repair_step(context, step);
       });
-      if (!change && (change.error().code == EIO || change.error().code == ECANCELED)) continue;
+      if (is_corruption(change) || has_error_kind(change, ErrorKind::kPreconditionFailed)) continue;
       if (!TRY(change).empty()) changes_.push_back(*change);
       ++count;
     }

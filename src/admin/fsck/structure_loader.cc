@@ -28,7 +28,7 @@ Result<void> StructureLoader::prefetch_trees() {
   if (result) return {};
   prefetched_copies_.clear();
   // The check of the node that has the damaged write intent gets this error again.
-  return result.error().code == EIO ? Result<void>() : result;
+  return is_corruption(result) ? Result<void>() : result;
 }
 
 Result<void> StructureLoader::load_words(PoolOffset address, std::span<Word> words) {

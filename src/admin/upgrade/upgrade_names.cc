@@ -54,7 +54,7 @@ Result<void> visit_version1_names(ReconnectingConnection& connection, const Visi
 Result<uint32_t> load_serial_number(Transaction& txn, InodeNumber inode) {
   if (is_base_inode(inode)) return get_base_serial_number(inode);
   const TableEntry entry = TRY(find_entry(txn, {RecordKind::kInode, inode}));
-  if (!entry.is_present) return make_error(EIO, "inode {} has no record", to_integer(inode));
+  if (!entry.is_present) return make_corruption_error("inode {} has no record", to_integer(inode));
   return TRY(decode_inode(txn.get_layout(), entry.record)).record.get_serial_number();
 }
 
@@ -71,7 +71,7 @@ Result<void> count_name_record(Transaction& txn, uint32_t page) {
     }
     page = header.parent;
   }
-  return make_error(EIO, "listing page {} has an invalid parent", page);
+  return make_corruption_error("listing page {} has an invalid parent", page);
 }
 
 // The name keeps its table slot, its listing slot and its insert version. No listing is in

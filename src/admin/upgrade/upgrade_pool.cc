@@ -99,8 +99,9 @@ Result<void> check_and_begin_upgrade(ReconnectingConnection& connection,
   const CheckReport report = TRY(check_version1_pool(connection.get_pool_context()));
   if (!report.is_exact) return make_error(EBUSY, "a host is changing the pool; unmount it first");
   if (!report.errors.empty()) {
-    return make_error(EIO, "the pool is damaged ({}); copy its files out with the previous release",
-                      report.errors.front());
+    return make_corruption_error(
+        "the pool is damaged ({}); copy its files out with the previous release",
+        report.errors.front());
   }
   TRY(check_free_blocks(connection, report.data_blocks));
   TRY(begin_upgrade(connection));

@@ -55,8 +55,8 @@ Result<Layout> decode_any_superblock(const Pool& pool, const Superblock& superbl
   copy_bytes(get_bytes(superblock).first(sizeof(version1)), get_writable_bytes(version1));
   if (is_cancellable) version1.first_word = {};
   if (version1.checksum != XXH3_64bits(&version1, offsetof(Version1Superblock, checksum))) {
-    return make_error(EIO, "{}: the format 1 superblock is corrupt (checksum mismatch)",
-                      pool.get_location());
+    return make_corruption_error("{}: the format 1 superblock is corrupt (checksum mismatch)",
+                                 pool.get_location());
   }
   return decode_superblock(pool, encode_superblock(version1.geometry));
 }

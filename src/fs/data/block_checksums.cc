@@ -85,10 +85,10 @@ class VerifiedRead {
       TRY(txn_.execute_guarded_reads(get_inode_slot(layout_, inode_), {&read, 1}));
       if (matches_checksum(block, checksum)) return {};
     }
-    return make_error(EIO,
-                      "data block {} of inode {} has a wrong checksum; remove the file, or run "
-                      "`poolfs fsck --repair`",
-                      unit, to_integer(inode_.record.number));
+    return make_corruption_error(
+        "data block {} of inode {} has a wrong checksum; remove the file, or run "
+        "`poolfs fsck --repair`",
+        unit, to_integer(inode_.record.number));
   }
 
   Transaction& txn_;

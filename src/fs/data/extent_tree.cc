@@ -18,8 +18,8 @@ Result<Node> load_child(Context& context, const Inode& inode, const Extent& entr
   // A child must start at its parent's key. Since keys ascend in every node, a damaged tree then
   // cannot refer to one subtree twice, which could make a walk take exponential time.
   if (child.front().first_block != entry.first_block) {
-    return make_error(EIO, "an extent node of inode {} does not match its parent",
-                      to_integer(inode.record.number));
+    return make_corruption_error("an extent node of inode {} does not match its parent",
+                                 to_integer(inode.record.number));
   }
   return child;
 }
@@ -62,7 +62,8 @@ Result<void> collect_extents(Context& context, const Inode& inode, Node node, ui
          extent != node.end() && extent->first_block < range.end && extents.size() < max_count;
          ++extent) {
       if (!extents.empty() && extent->first_block < extents.back().get_end_block()) {
-        return make_error(EIO, "extents of inode {} overlap", to_integer(inode.record.number));
+        return make_corruption_error("extents of inode {} overlap",
+                                     to_integer(inode.record.number));
       }
       extents.push_back(*extent);
     }

@@ -5,7 +5,6 @@
 #include "format/checksums.h"
 #include "fs/data/extent_tree.h"
 #include "fs/data/file_data.h"
-#include "fs/eviction/tree_walker.h"
 #include "fs/inode/open_file.h"
 #include "fs/ops/publish.h"
 #include "host/pool_features.h"
@@ -108,7 +107,7 @@ Result<std::vector<Extent>> load_image_checksum_extents(Volume& volume) {
 Result<void> read_image_data(Context& context, PoolOffset offset, std::span<std::byte> output) {
   const ImageReader& image = context.get_image();
   Result<void> result = image.read_data(context.worker.connection, offset, output);
-  if (result || !is_damage(result.error()) || !image.uses_checksum_file()) return result;
+  if (!is_corruption(result) || !image.uses_checksum_file()) return result;
   const std::vector<Extent> extents = TRY(find_checksum_extents(context));
   return image.read_data_with_extents(context.worker.connection, offset, output, extents);
 }

@@ -11,7 +11,7 @@ Result<std::pmr::vector<InodeNumber>> load_ancestors(Context& context, const Ino
     // Brent's cycle detection. Concurrent moves can make the unvalidated parents form a cycle. The
     // read set then fails validation and the attempt is repeated, so only real damage returns EIO.
     if (parent == chain[std::bit_floor(chain.size()) - 1]) {
-      return make_error(EIO, "directory {} is its own ancestor", to_integer(parent));
+      return make_corruption_error("directory {} is its own ancestor", to_integer(parent));
     }
     if (chain.size() > kMaxAncestorCount) return make_error(ENAMETOOLONG);
     chain.push_back(parent);

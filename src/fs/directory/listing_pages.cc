@@ -56,7 +56,7 @@ Result<ShardRoot> load_root(Context& context, const PageHeader& root_header) {
   const auto root =
       ShardRoot::decode(TRY(context.txn.load(TRY(locate_root_word(context.layout, root_header)))));
   if (root.height > kMaxListingHeight)
-    return make_error(EIO, "a listing tree has height {}", root.height);
+    return make_corruption_error("a listing tree has height {}", root.height);
   return root;
 }
 
@@ -111,7 +111,7 @@ Result<ListingPosition> insert_below(Context& context, Page& page, uint32_t heig
   const uint64_t stride = count_slots_below(height);
   const uint32_t slot = std::countr_one(page.header.full_mask | make_mask(index / stride));
   if (slot >= PageHeader::kSlotCount) {
-    return make_error(EIO, "listing page {} is unexpectedly full", page.index);
+    return make_corruption_error("listing page {} is unexpectedly full", page.index);
   }
   index %= stride;
   const uint32_t bit = 1U << slot;
@@ -214,7 +214,7 @@ Result<void> free_listing_slot(Context& context, ListingPosition position) {
     if (page.header.is_root || !(was_full || is_slot_empty)) return {};
     position = {page.header.parent, page.header.parent_slot};
   }
-  return make_error(EIO, "listing page {} has an invalid parent", position.page);
+  return make_corruption_error("listing page {} has an invalid parent", position.page);
 }
 
 void prefetch_listing_slot(Context& context, ListingPosition position) {
@@ -245,7 +245,8 @@ Result<std::optional<std::span<const std::byte>>> copy_any_listed_record(Context
   if (root.height == 0) return std::nullopt;
   Page page = TRY(load_page(context, root.page));
   for (uint32_t height = root.height;; --height) {
-    if (page.header.used_mask == 0) return make_error(EIO, "listing page {} is empty", page.index);
+    if (page.header.used_mask == 0)
+      return make_corruption_error("listing page {} is empty", page.index);
     const uint32_t slot = std::countr_zero(page.header.used_mask);
     if (height == 1) {
       const PoolOffset address = get_page_slot(page.address, slot);

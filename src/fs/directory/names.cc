@@ -125,8 +125,8 @@ Result<Inode> load_named_inode(Context& context, const Name& name) {
   // validation and the attempt is repeated, so only real damage returns EIO.
   if (inode ? inode->record.is_orphan() || (inode->record.mode & S_IFMT) != name.type
             : inode.error().code == ESTALE) {
-    return make_error(EIO, "an entry of directory {} refers to the invalid inode {}",
-                      to_integer(name.directory), to_integer(name.inode));
+    return make_corruption_error("an entry of directory {} refers to the invalid inode {}",
+                                 to_integer(name.directory), to_integer(name.inode));
   }
   return inode;
 }

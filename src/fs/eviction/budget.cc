@@ -110,7 +110,7 @@ Result<void> update_tree_records(Volume& volume, const Caller& caller, InodeNumb
   if (options.max_size) {
     TRY(volume.run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
       const auto record = load_tree_record(context.txn, TRY(load_index(context)));
-      if (record || !is_damage(record.error())) return record.map([](const auto&) {});
+      if (!is_corruption(record)) return record.map([](const auto&) {});
       // The caller gives the only field that cannot be derived, and `directory` is the tree's root.
       TRY(check_may_have_budget(context, directory));
       return store_tree_record(context, {.index = tree, .root = directory});

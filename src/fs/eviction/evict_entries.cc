@@ -37,7 +37,7 @@ Result<void> fetch_hints(Transaction& txn, std::span<const EntryKey> keys,
     add_refreshes();
     return fetch_entries(txn, keys);
   });
-  return !result && is_damage(result.error()) ? Result<void>() : result;
+  return is_corruption(result) ? Result<void>() : result;
 }
 
 void refresh_pages(Transaction& txn, const std::set<uint32_t>& pages) {
@@ -158,7 +158,7 @@ Result<void> run_groups(Volume& volume, const std::stop_token& stop_token,
       // After ENOSPC or EIO, continue with one file at a time, and skip one that still fails. A
       // group needs a free record for each file, and one damaged file must not block the others.
       const Error& error = result.error();
-      if (error.code != ENOSPC && !is_damage(error)) {
+      if (error.code != ENOSPC && error.kind != ErrorKind::kCorruption) {
         return tl::make_unexpected(error);
       }
       if (std::exchange(group_size, 1) == 1) candidates = candidates.subspan(1);

@@ -91,7 +91,7 @@ Result<TreeUsage> load_orphan_usage(Worker& worker, uint16_t tree) {
       return is_counted ? TreeUsage{record.block_count, 1} : TreeUsage{};
     };
     auto result = run_transaction(worker.txn, load_usage);
-    if (result || !is_damage(result.error())) usage = usage + TRY(std::move(result));
+    if (!is_corruption(result)) usage = usage + TRY(std::move(result));
   }
   return usage;
 }

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "fs/eviction/tree_walker.h"
 #include "fs/runtime/volume.h"
 
 namespace poolfs {
@@ -20,7 +19,7 @@ EntryKey make_key(uint64_t tree, std::string_view name = {}) {
 // `fsck --repair`: if the damage is in its slot, that refers to a unit of another owner.
 Result<TableEntry> free_entry_record(Context& context, const EntryKey& key) {
   const Result<TableEntry> entry = find_entry(context.txn, key);
-  if (!entry && is_damage(entry.error())) return find_damaged_entry(context.txn, key);
+  if (is_corruption(entry)) return find_damaged_entry(context.txn, key);
   if (TRY(entry).is_present) TRY(context.get_allocator().free_record(entry->reference));
   return *entry;
 }
@@ -43,7 +42,7 @@ Result<void> fetch_tree_records(Transaction& txn, std::span<const uint16_t> indi
     keys.insert(keys.end(), {make_key(index), make_key(index, CacheUsageRecord::kName)});
   }
   const Result<void> result = fetch_entries(txn, keys);
-  return !result && is_damage(result.error()) ? Result<void>() : result;
+  return is_corruption(result) ? Result<void>() : result;
 }
 
 }  // namespace
@@ -58,7 +57,7 @@ Result<std::optional<CacheTree>> load_cache_tree(Transaction& txn, uint16_t tree
   const auto record = TRY(load_tree_record(txn, tree));
   if (!record) return std::nullopt;
   const Result<TableEntry> result = find_entry(txn, make_key(tree, CacheUsageRecord::kName));
-  if (!result && is_damage(result.error())) return CacheTree{*record, {}, TreeDamage::kUsageRecord};
+  if (is_corruption(result)) return CacheTree{*record, {}, TreeDamage::kUsageRecord};
   const TableEntry entry = TRY(result);
   if (!entry.is_present || entry.record.size() < sizeof(CacheUsageRecord)) {
     return CacheTree{*record, {}};
@@ -85,7 +84,7 @@ Result<std::vector<CacheTree>> load_cache_trees(Transaction& txn, TreeIndexCache
       trees.resize(loaded_count);
       for (const uint16_t index : group) {
         auto result = load_cache_tree(txn, index);
-        if (!result && is_damage(result.error()))
+        if (is_corruption(result))
           result = CacheTree{{.index = index}, {}, TreeDamage::kTreeRecord};
         if (const auto tree = TRY(std::move(result))) trees.push_back(*tree);
       }
@@ -115,7 +114,7 @@ Result<void> remove_tree_records(Context& context, uint16_t tree) {
   for (const std::string_view name : {std::string_view(), CacheUsageRecord::kName}) {
     TableEntry entry = TRY(free_entry_record(context, make_key(tree, name)));
     if (!entry.is_present && name.empty()) {
-      return make_error(EIO, "cache tree {} has no record", tree);
+      return make_corruption_error("cache tree {} has no record", tree);
     }
     if (entry.is_present) TRY(remove_entry(context.txn, entry));
   }

@@ -189,7 +189,8 @@ Result<void> repair_file_trees(Volume& volume, const std::stop_token& stop_token
     if (!result) {
       // As in an eviction, a full pool or a damaged file must not block the other files.
       const Error& error = result.error();
-      if (error.code != ENOSPC && !is_damage(error)) return tl::make_unexpected(error);
+      if (error.code != ENOSPC && error.kind != ErrorKind::kCorruption)
+        return tl::make_unexpected(error);
       if (std::exchange(group_size, 1) > 1) continue;
     }
     remainder = remainder.subspan(group.size());
@@ -209,7 +210,7 @@ Result<void> detach_external_files(Volume& volume, const std::stop_token& stop_t
     const auto result = volume.run(caller, Access::kReclaim, [&](Context& context) {
       return detach_file(context, tree, start_time, file.first, file.second);
     });
-    if (!result && result.error().code != ESTALE && !is_damage(result.error())) TRY(result);
+    if (!result && result.error().code != ESTALE && !is_corruption(result)) TRY(result);
   }
   return volume.run(caller, Access::kReclaim, [&](Context& context) {
     return store_has_verified_files(context, tree, true);

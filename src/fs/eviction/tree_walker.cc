@@ -106,7 +106,7 @@ Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
       return {};
     });
     if (result) continue;
-    if (!is_damage(result.error())) return tl::make_unexpected(result.error());
+    if (!is_corruption(result)) return tl::make_unexpected(result.error());
     inodes.resize(found_count);
     if (std::exchange(batch_size, 1) == 1) inodes.emplace_back();
   }
@@ -123,7 +123,7 @@ Result<LocatedInode> find_current_inode(Transaction& txn, const DecodedName& nam
     if (!entry.is_present) return LocatedInode{};
     return LocatedInode{TRY(decode_inode(txn.get_layout(), entry.record)).record, entry.slot};
   });
-  return !result && is_damage(result.error()) ? LocatedInode{} : result;
+  return is_corruption(result) ? LocatedInode{} : result;
 }
 
 bool has_many_subdirectories(std::span<const std::span<const Word>> shards) {

@@ -17,11 +17,6 @@ namespace poolfs {
 
 class Volume;
 
-// One damaged file must not keep the others from being counted or evicted.
-inline bool is_damage(const Error& error) {
-  return error.code == EIO && !error.is_outage && error.retry_reason == RetryReason::kNone;
-}
-
 struct EvictionCandidate {
   InodeNumber directory{};
   InodeNumber parent{};  // Of `directory`.

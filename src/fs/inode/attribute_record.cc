@@ -13,8 +13,8 @@ Result<ExtendedAttributeMap> load_extended_attributes(Context& context, const In
   if (!inode.record.has_flag(kHasExtendedAttributes)) return {};
   const TableEntry entry = TRY(find_attribute_entry(context, inode));
   if (entry.is_present) return decode_attribute_record(entry.record);
-  return make_error(EIO, "the extended attributes of inode {} are missing",
-                    to_integer(inode.record.number));
+  return make_corruption_error("the extended attributes of inode {} are missing",
+                               to_integer(inode.record.number));
 }
 
 Result<void> store_extended_attributes(Context& context, Inode& inode,

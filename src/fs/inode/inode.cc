@@ -10,7 +10,7 @@ Result<Inode> load_base_inode(Context& context, InodeNumber number) {
   const ImageInode base = TRY(context.volume.read_base_inode(context.worker.connection, number));
   const Attributes& attributes = base.attributes;
   if (attributes.size > kMaxFileSize) {
-    return make_error(EIO, "base inode {} has {} bytes", to_integer(number), attributes.size);
+    return make_corruption_error("base inode {} has {} bytes", to_integer(number), attributes.size);
   }
   Inode inode;
   const bool is_directory = S_ISDIR(attributes.mode);

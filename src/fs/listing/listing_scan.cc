@@ -102,7 +102,7 @@ Result<std::vector<uint32_t>> collect_leaf_pages(ReconnectingConnection& connect
     }
     for (const ShardRoot& root : roots) {
       if (root.height > kMaxListingHeight)
-        return make_error(EIO, "a listing tree has height {}", root.height);
+        return make_corruption_error("a listing tree has height {}", root.height);
       if (root.height == height) pages.push_back(root.page);
     }
     std::ranges::sort(pages);

@@ -143,7 +143,7 @@ Result<LockSet> load_locks(Context& context, InodeNumber inode) {
   while (set.entries.emplace_back(TRY(find_lock_record(context, inode, set.entries.size())))
              .is_present) {
     if (set.entries.size() > kMaxLockRecords) {
-      return make_error(EIO, "inode {} has too many lock records", to_integer(inode));
+      return make_corruption_error("inode {} has too many lock records", to_integer(inode));
     }
     std::ranges::copy(TRY(decode_locks(context.layout, set.entries.back().record)),
                       std::back_inserter(set.locks));

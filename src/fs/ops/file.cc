@@ -76,7 +76,7 @@ Result<size_t> write_file(OpenFile& file, const Caller& caller, std::optional<ui
       if (context.worker.connection.is_remote()) prefetch_times(context, inode);
       TRY(check_program_change(context, inode));
       if (required_size && *required_size + start != inode.record.size) {
-        return make_error(ECANCELED);
+        return make_error(ErrorKind::kPreconditionFailed);
       }
       const uint64_t position = offset ? *offset + start : inode.record.size;
       if (position >= kMaxFileSize) return make_error(EFBIG);

@@ -123,9 +123,9 @@ class DirectoryLister {
     // changed since, the pages and the counts disagree, which is damage.
     if (attempt_count > 1 &&
         snapshot_version.count_events() == snapshot.snapshot_version.count_events()) {
-      return make_error(EIO, "directory {} lists {} name records, but its shards count {}",
-                        to_integer(directory_), snapshot.records.get_size(),
-                        snapshot_version.record_count);
+      return make_corruption_error("directory {} lists {} name records, but its shards count {}",
+                                   to_integer(directory_), snapshot.records.get_size(),
+                                   snapshot_version.record_count);
     }
     return std::make_shared<const SnapshotState>(
         TRY(run_with_connection([&](ReconnectingConnection& connection) {

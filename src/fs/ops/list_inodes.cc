@@ -1,7 +1,6 @@
 // The inodes of a pool, independent of their names.
 #include <unordered_map>
 
-#include "fs/eviction/tree_walker.h"
 #include "fs/inode/inode.h"
 #include "fs/inode/permissions.h"
 #include "fs/inode/table_scan.h"
@@ -18,7 +17,7 @@ Result<void> scan_base_inodes(ReconnectingConnection& connection, const ImageRea
   const uint64_t end = std::min(first_number + kBaseInodesPerScan, image.get_inode_count() + 1);
   for (uint64_t number = first_number; number < end; ++number) {
     const Result<ImageInode> inode = image.read_inode(connection, InodeNumber{number});
-    if (!inode && inode.error().code == EIO && !inode.error().is_outage) continue;
+    if (is_corruption(inode)) continue;
     const Attributes attributes = TRY(inode).attributes;
     if (!attributes.is_sealed)
       counts[attributes.inode] = S_ISDIR(attributes.mode) ? 1 : attributes.link_count;
@@ -95,7 +94,7 @@ Result<InodeVersionPage> FileSystem::list_inode_versions(const Caller& caller,
     const Result<InodeVersion> version = volume_->run(caller, Access::kRead, [&](Context& context) {
       return load_inode_version(context, number);
     });
-    if (!version && (version.error().code == ESTALE || is_damage(version.error()))) continue;
+    if (!version && (version.error().code == ESTALE || is_corruption(version))) continue;
     page.versions[page.count] = TRY(version);
     ++page.count;
   }

@@ -3,7 +3,6 @@
 
 #include "format/checksums.h"
 #include "fs/directory/names.h"
-#include "fs/eviction/tree_walker.h"
 #include "fs/inode/permissions.h"
 #include "fs/listing/listing_scan.h"
 #include "fs/listing/snapshot_version.h"
@@ -53,7 +52,7 @@ Result<std::vector<DirectoryEntry>> FileSystem::list_intact_entries(const Caller
           const Inode parent = TRY(load_directory(context, directory));
           return TRY(find_name(context, parent, entry.name)).inode;
         });
-    if (!inode && is_damage(inode.error())) continue;
+    if (is_corruption(inode)) continue;
     if (TRY(inode) == entry.inode && entry.inode != kNoInode && names.insert(entry.name).second)
       entries.push_back(entry);
   }

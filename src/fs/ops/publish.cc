@@ -30,7 +30,7 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
     if (!condition.allows_missing) TRY(invalidate_guard(context.txn, target.name.entry));
   }
   if (!(target.replaced ? condition.allows_existing : condition.allows_missing)) {
-    return make_error(ECANCELED);
+    return make_error(ErrorKind::kPreconditionFailed);
   }
   return target;
 }

@@ -120,7 +120,7 @@ Result<Attributes> set_inode_attributes(Volume& volume, const Caller& caller, In
         Inode inode = TRY(load_inode(context, number));
         old_version = inode.content_version;
         if (update.required_size.value_or(inode.record.size) != inode.record.size) {
-          return make_error(ECANCELED);
+          return make_error(ErrorKind::kPreconditionFailed);
         }
         should_trim_spare_blocks = update.size > 0 && update.size <= inode.record.size &&
                                    TRY(has_spare_blocks(context, inode));

@@ -47,7 +47,7 @@ Result<void> remove_child(Volume& volume, const Caller& caller, InodeNumber pare
     PathDirectories path;
     if (scope != nullptr &&
         !TRY(is_entry_in_scope(context, child.inode, directory, entry_name, *scope, path))) {
-      return make_error(ECANCELED);
+      return make_error(ErrorKind::kPreconditionFailed);
     }
     refresh_path_guards(context, path);
     if (!TRY(check_inode(context, child.inode))) return false;
@@ -68,7 +68,7 @@ Result<void> require_condition(Context& context, const Inode& inode,
   TRY(load_use_attributes(context, inode, attributes));
   if (inode.record.number != condition.inode || TRY(load_times(context, inode)) != expected_times ||
       attributes.last_use_time > condition.max_last_use_time) {
-    return make_error(ECANCELED);
+    return make_error(ErrorKind::kPreconditionFailed);
   }
   // Refuse a file that is open on any host: its last-use time may still be pending there. A host
   // stores that time before it clears the hazard slot.
@@ -97,7 +97,7 @@ Result<bool> prepare_conditional_unlink(Context& context, Inode& inode,
 
 Result<bool> check_same_inode(const Inode& inode, InodeNumber expected_number) {
   if (inode.is_directory()) return make_error(EISDIR);
-  if (inode.record.number != expected_number) return make_error(ECANCELED);
+  if (inode.record.number != expected_number) return make_error(ErrorKind::kPreconditionFailed);
   return true;
 }
 
@@ -144,7 +144,7 @@ Result<void> FileSystem::unlink_cache_entry(const Caller& caller, InodeNumber pa
                       [&](Context& context, Inode& inode) -> Result<bool> {
                         if (inode.is_directory()) {
                           if (!ignores_use || inode.record.number != condition.inode)
-                            return make_error(ECANCELED);
+                            return make_error(ErrorKind::kPreconditionFailed);
                           TRY(require_removable_directory(context, inode));
                           return true;
                         }

@@ -26,7 +26,8 @@ Result<bool> free_whiteout(Context& context, const ShardTableEntry& shard) {
   const DecodedName name = TRY(decode_name(*record));
   TableEntry entry = TRY(find_entry(context.txn, TRY(decode_key(*record))));
   if (!entry.is_present || name.record.inode != kNoInode) {
-    return make_error(EIO, "the removed directory {} has an entry", to_integer(name.record.parent));
+    return make_corruption_error("the removed directory {} has an entry",
+                                 to_integer(name.record.parent));
   }
   TRY(free_listing_slot(context, {name.record.listing_page, name.record.listing_slot}));
   TRY(context.get_allocator().free_record(entry.reference));

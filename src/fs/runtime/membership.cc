@@ -20,7 +20,8 @@ tl::unexpected<Error> translate_error(const Error& error, const std::stop_token&
   if (!is_aborted && error.code != ETIMEDOUT) return tl::make_unexpected(error);
   return tl::make_unexpected(Error{.code = EIO,
                                    .message = is_aborted ? "the call was aborted" : error.message,
-                                   .is_outage = true});
+                                   .is_outage = true,
+                                   .kind = error.kind});
 }
 
 Membership::Membership(std::unique_ptr<PoolContext> pool_context,
@@ -77,7 +78,12 @@ Result<void> Membership::rejoin(uint64_t fenced_incarnation, const std::stop_tok
   if (result.error().code == EINTR || result.error().code == ETIMEDOUT) {
     return translate_error(result.error(), stop_token);
   }
-  return make_error(EIO, "cannot join the pool again: {}", describe_error(result.error()));
+  result.error() = {.code = EIO,
+                    .message = describe_error(result.error()),
+                    .kind = has_error_kind(result, ErrorKind::kPoolReplaced)
+                                ? ErrorKind::kPoolReplaced
+                                : ErrorKind::kOther};
+  return add_error_context("cannot join the pool again", result.error());
 }
 
 void Membership::destroy_fenced_incarnation() {

@@ -34,7 +34,7 @@ Result<void> Volume::join_pool() {
   if (!get_layout().may_have_image_checksum_file()) return {};
   Result<void> result = load_image_checksum_extents(*this).and_then(
       std::bind_front(&ImageReader::set_checksum_extents, image_.get()));
-  if (result || !is_damage(result.error())) return result;
+  if (!is_corruption(result)) return result;
   // `fsck --repair` must be able to join.
   spdlog::warn("reads of base files are not verified: {}; run `poolfs fsck`",
                describe_error(result.error()));

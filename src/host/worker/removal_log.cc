@@ -39,8 +39,8 @@ Result<RemovalLogState> decode_removal_log_state(const Layout& layout, uint64_t 
   const auto removal_log = RemovalLogState::decode(value);
   if (removal_log.count > layout.get_geometry().removal_log_capacity ||
       removal_log.count > removal_log.head) {
-    return make_error(EIO, "a removal log has {} entries before position {}", removal_log.count,
-                      removal_log.head);
+    return make_corruption_error("a removal log has {} entries before position {}",
+                                 removal_log.count, removal_log.head);
   }
   return removal_log;
 }

@@ -30,8 +30,8 @@ Result<void> check_removal_log(const Layout& layout, WorkerIndex worker, const W
   for (uint64_t position = removal_log.get_tail(); position < removal_log.head; ++position) {
     const uint64_t value = words.log_entries[2 * (position % capacity)].value;
     if ((value & kHasRecord) == 0 || !RecordReference(value).locate(layout)) {
-      return make_error(EIO, "removal log entry {} of worker {} has the invalid value {:#x}",
-                        position, static_cast<uint32_t>(worker), value);
+      return make_corruption_error("removal log entry {} of worker {} has the invalid value {:#x}",
+                                   position, static_cast<uint32_t>(worker), value);
     }
   }
   return {};

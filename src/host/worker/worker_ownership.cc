@@ -86,8 +86,9 @@ Result<void> check_owner_word(ReconnectingConnection& connection, WorkerIndex wo
                 TRY(load_owner_word(connection, worker)).word != word.word)) {
     return {};
   }
-  return make_error(EIO, "the owner word of worker {} is {:#x} with tag {:#x}, which names no host",
-                    static_cast<uint32_t>(worker), word.word.value, word.word.tag);
+  return make_corruption_error(
+      "the owner word of worker {} is {:#x} with tag {:#x}, which names no host",
+      static_cast<uint32_t>(worker), word.word.value, word.word.tag);
 }
 
 }  // namespace poolfs

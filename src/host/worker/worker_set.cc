@@ -15,11 +15,6 @@ constexpr size_t kCandidatesPerBatch = 32;
 
 WorkerIndex get_index(const Worker& writer) { return writer.txn.get_worker().value_or(kNoWorker); }
 
-// True if `result` failed on the content of the pool, and not for lack of access to it.
-bool is_damage(const auto& result, const ReconnectingConnection& connection) {
-  return !result && result.error().code == EIO && connection.is_ready();
-}
-
 }  // namespace
 
 uint64_t WorkerSet::get_counter(Counter counter) const {
@@ -92,7 +87,7 @@ Result<std::optional<Error>> WorkerSet::take_over_writers(ReconnectingConnection
     Result<bool> result = acquire_writer(slot, word, nullptr);
     if (!slot.worker) continue;
     ++slot_count;
-    if (!is_damage(result, slot.worker->connection)) {
+    if (!is_corruption(result)) {
       TRY(std::move(result));
     } else if (is_home && !first_damage) {
       first_damage = result.error();
@@ -146,7 +141,7 @@ Result<bool> WorkerSet::add_writer(WorkerSlot& empty_slot, const std::stop_token
       Result<bool> result = acquire_writer(empty_slot, word, stop_token);
       if (!empty_slot.worker) continue;
       if (result) empty_slot.worker->connection.add_count(Counter::kAddedWriters);
-      if (!is_damage(result, empty_slot.worker->connection)) return result;
+      if (!is_corruption(result)) return result;
       spdlog::warn("{}: skipping the damaged worker {}: {}", pool_context_.pool->get_location(),
                    static_cast<uint32_t>(word.worker), describe_error(result.error()));
       // `is_claimed_` stays set for the damaged worker, so that no later search takes it.
@@ -168,7 +163,7 @@ Result<void> WorkerSet::remove_worker(WorkerSlot& slot) {
     TRY(worker.connection.resolve_data_writes());  // The next owner gets the emergency reserve.
     worker.allocator->set_keeps_surplus(false);
     Result<void> result = slot.is_usable ? return_space(worker) : Result<void>();
-    if (is_damage(result, worker.connection)) {
+    if (is_corruption(result)) {
       spdlog::warn("{}: worker {} keeps its space: {}", pool_context_.pool->get_location(), index,
                    describe_error(result.error()));
     } else {

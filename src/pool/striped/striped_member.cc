@@ -33,8 +33,8 @@ Result<MemberLabel> read_label(Pool& member) {
   // A server keeps no history for a pool whose superblock it cannot decode.
   if (member.get_latest_point().run_id == 0 ||
       member.get_size() < label.geometry.get_member_size(label.member_index)) {
-    return make_error(EIO, "{}: the member is corrupt or truncated; see the log of its server",
-                      member.get_location());
+    return make_corruption_error(
+        "{}: the member is corrupt or truncated; see the log of its server", member.get_location());
   }
   return label;
 }

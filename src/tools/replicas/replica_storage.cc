@@ -107,7 +107,7 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
     return result;
   });
   if (check && record.state > FileState::kSole) {
-    check = make_error(EIO, "{}: the replica record is corrupt", path.string());
+    check = make_corruption_error("{}: the replica record is corrupt", path.string());
   }
   if (!check) {
     const std::string& message = check.error().message;

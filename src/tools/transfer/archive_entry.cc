@@ -121,7 +121,7 @@ bool is_entry_path_valid(std::string_view path) {
 
 Result<void> add_entry_path(std::string_view path, const Result<void>& result) {
   if (result) return {};
-  return make_error(result.error().code, "{}: {}", path, describe_error(result.error()));
+  return add_error_context(path, result.error());
 }
 
 }  // namespace poolfs

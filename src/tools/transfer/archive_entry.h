@@ -76,13 +76,13 @@ inline bool has_vanished(const auto& result) {
   return !result && (result.error().code == ENOENT || result.error().code == ESTALE);
 }
 
-// The loss of the whole pool gives the same error. The trailer of the stream detects that.
-inline bool is_damaged(const auto& result) {
-  return !result && result.error().code == EIO && !result.error().is_outage;
+// True for the EIO of one call, as after a fence of this host. A repeated call can succeed.
+inline bool is_transient_io_error(const auto& result) {
+  return !result && result.error().code == EIO && !result.error().is_outage &&
+         !is_corruption(result) && !has_error_kind(result, ErrorKind::kPoolReplaced);
 }
 
-// Each fence of this host fails one attempt with EIO, as damage fails all.
-constexpr size_t kMaxDamagedAttemptCount = 6;
+constexpr size_t kMaxTransientErrorCount = 6;
 
 std::string_view get_entry_parent(std::string_view path);
 std::string_view get_entry_name(std::string_view path);

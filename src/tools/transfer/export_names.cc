@@ -77,7 +77,7 @@ class NameCollector {
         if (has_vanished(result))
           result =
               file_system_.lookup({}, directory.parent, directory.name).map([](const auto&) {});
-        if (!is_damaged(result)) return has_vanished(result) ? Result<void>() : result;
+        if (!is_corruption(result)) return has_vanished(result) ? Result<void>() : result;
         const std::lock_guard lock(mutex_);
         errors_[directory.inode] = describe_error(result.error());
         return {};
@@ -88,7 +88,7 @@ class NameCollector {
 
   // Returns true if `result`, of reading `part` of `directory`, shows damage.
   bool record_damage(const auto& result, InodeNumber directory, std::string_view part) {
-    if (!is_damaged(result)) return false;
+    if (!is_corruption(result)) return false;
     const std::lock_guard lock(mutex_);
     part_errors_[{directory, part}] = describe_error(result.error());
     return true;
@@ -181,7 +181,7 @@ class NameCollector {
     }
     return visit_in_parallel(linked_files_, [&](LinkedSourceFile& file) -> Result<void> {
       const Result<Attributes> attributes = file_system_.get_attributes({}, file.required->inode);
-      if (!has_vanished(attributes) && !is_damaged(attributes))
+      if (!has_vanished(attributes) && !is_corruption(attributes))
         file.verifier.emplace(TRY(attributes));
       return {};
     });
@@ -223,7 +223,7 @@ class NameCollector {
     file.verified_name_count.reset();
     Result<std::optional<LinkNames>> result = file.verifier->verify_names(file_system_, names);
     // The export of the file reports the damage.
-    if (has_vanished(result) || is_damaged(result)) return {};
+    if (has_vanished(result) || is_corruption(result)) return {};
     std::optional<LinkNames> verified_names = TRY(std::move(result));
     if (!verified_names) {
       const std::lock_guard lock(mutex_);
@@ -246,7 +246,7 @@ class NameCollector {
       const uint32_t name_count = get_name_count(required.inode);
       if (name_count >= required.name_count) return {};
       const Result<Attributes> current = file_system_.get_attributes({}, required.inode);
-      if (!is_damaged(current)) {
+      if (!is_corruption(current)) {
         required.name_count =
             has_vanished(current) ? 0 : std::min(required.name_count, TRY(current).link_count);
       }

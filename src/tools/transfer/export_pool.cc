@@ -85,9 +85,10 @@ class Exporter {
     for (size_t attempt_count = 1;; ++attempt_count) {
       const Result<void> result = export_listed_inode(names);
       const std::lock_guard lock(mutex_);
-      if (!is_damaged(result) || writer_.has_failed())
+      const bool is_transient = is_transient_io_error(result);
+      if (!(is_transient || is_corruption(result)) || writer_.has_failed())
         return add_entry_path(names.front().get_path(), result);
-      if (attempt_count < kMaxDamagedAttemptCount) continue;
+      if (is_transient && attempt_count < kMaxTransientErrorCount) continue;
       add_omissions(names, describe_error(result.error()));
       return {};
     }
@@ -243,7 +244,8 @@ class Exporter {
       if (const auto name = new_names.find(inode); name != new_names.end()) {
         const Result<bool> result = export_new_name({name->second.directory, &name->second.child});
         const bool is_unreadable =
-            (has_vanished(result) || is_damaged(result)) && !writer_.has_failed();
+            (has_vanished(result) || is_corruption(result) || is_transient_io_error(result)) &&
+            !writer_.has_failed();
         if (!is_unreadable && TRY(result)) continue;
       }
       TRY(report_moved_file(old_names, inode));
@@ -258,7 +260,7 @@ class Exporter {
       const SourceDirectory& directory = source_.directories.at(inode);
       if (directory.entry.attributes.is_sealed) return {};
       Result<Listing> result = file_system_.list_directory({}, inode);
-      if (has_vanished(result) || is_damaged(result)) return {};
+      if (has_vanished(result) || is_corruption(result)) return {};
       const Listing listing = TRY(std::move(result));
       const std::lock_guard lock(mutex_);
       for (const DirectoryEntry& child : listing.entries) {
@@ -301,7 +303,7 @@ class Exporter {
   Result<void> report_moved_file(std::span<const SourceName> names, InodeNumber inode) {
     const Result<Attributes> current = load_linked_attributes(inode);
     if (has_vanished(current)) return {};
-    if (!is_damaged(current)) TRY(current);
+    if (!is_corruption(current)) TRY(current);
     const std::lock_guard lock(mutex_);
     add_omissions(names,
                   "the earlier file of this name, which was both moved and written meanwhile");

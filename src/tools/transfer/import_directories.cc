@@ -10,7 +10,7 @@ namespace poolfs {
 Result<void> retry_after_fence(const std::function<Result<void>()>& step) {
   for (size_t attempt_count = 1;; ++attempt_count) {
     Result<void> result = step();
-    if (!is_damaged(result) || attempt_count == kMaxDamagedAttemptCount) return result;
+    if (!is_transient_io_error(result) || attempt_count == kMaxTransientErrorCount) return result;
   }
 }
 

@@ -14,7 +14,10 @@ Result<void> PoolIdentity::acquire_dirty_flag() {
 
 void PoolIdentity::record_loss(const std::string& cause) {
   std::call_once(first_loss_, [&] {
-    error_ = {EIO, cause + "; every call fails from now on; unmount the pool and mount it again"};
+    error_ =
+        make_error(ErrorKind::kPoolReplaced,
+                   cause + "; every call fails from now on; unmount the pool and mount it again")
+            .value();
     is_lost_.store(true, std::memory_order_release);
     spdlog::error("{}", error_.message);
   });

@@ -265,9 +265,11 @@ Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> b
   // write. After any other error this host cannot resolve it, so the incarnation ends, and its
   // recovery resolves the write.
   if (!is_unreachable) pool_context_.is_fenced = true;
-  return make_error(is_unreachable ? ETIMEDOUT : EIO,
-                    "the outcome of a write is unknown, since this host lost its access: {}",
-                    describe_error(reconnection.error()));
+  return tl::make_unexpected(
+      Error{.code = is_unreachable ? ETIMEDOUT : EIO,
+            .message = "the outcome of a write is unknown, since this host lost its access: " +
+                       describe_error(reconnection.error()),
+            .kind = ErrorKind::kOutcomeUnknown});
 }
 
 Result<void> ReconnectingConnection::execute_reads(std::span<PoolOperation> batch) {
