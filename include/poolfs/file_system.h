@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <span>
 #include <string_view>
@@ -86,12 +85,6 @@ class File {
   Result<InodeNumber> publish_entry(const Caller& caller, InodeNumber start, std::string_view path,
                                     PublishCondition condition = {});
 
-  // Sets or clears O_NOATIME for later reads, as fcntl(2) can.
-  void set_no_access_time(bool is_set);
-  // Makes the times of this host's opens and reads visible to other hosts. Closing does the same,
-  // and so does the maintenance, half a second after the access.
-  void save_access_times(const Caller& caller);
-
   // Saves a remote host the round trip of closing. Other hosts then see the file as open until this
   // host's next heartbeat, and cannot free it before. So this has no effect if the initial size or
   // `current_size` exceeds 1 MiB.
@@ -104,48 +97,12 @@ class File {
   // server is back.
   Result<void> set_lock(const Caller& caller, const FileLock& lock, bool should_wait);
   Result<std::optional<FileLock>> find_conflicting_lock(const Caller& caller, const FileLock& lock);
-  // Returns false if reads and writes fail because a lock of this handle has been broken.
-  Result<bool> has_intact_locks(const Caller& caller);
-  // For a caller that learns of the last close late: while this is set, a request that conflicts
-  // with a lock of this handle waits up to 2 s for the handle to close before it reports that.
-  Result<void> set_closing(const Caller& caller, bool is_closing);
-
-  // From now on, a write, allocation or attribute change through this handle advances `version`
-  // if it is the only change since that version. An append at an unknown offset does not.
-  void track_content_version(std::atomic<uint64_t>& version);
-  // Changes whenever a whole block of data below the size is overwritten or removed, and sometimes
-  // without that. Unlike the content version, it need not change for a link, an append or a write
-  // into a hole.
-  Result<uint64_t> get_overwrite_version(const Caller& caller);
-
-  // Until the handle closes, other hosts get ETXTBSY from opening the file for writing and from
-  // truncating it without a handle. While it has an execute bit, the same holds for a write,
-  // allocation or truncation through an earlier handle.
-  Result<void> mark_running(const Caller& caller);
-  // Until the handle closes, mark_running() of other hosts fails with ETXTBSY, and vice versa.
-  // After set_closing() or another host's mark_writing(), a host whose heartbeat has stopped for
-  // 1.5 s no longer keeps the program from starting.
-  Result<void> mark_writing(const Caller& caller);
-
-  // The next four serve a writable memory mapping.
-  // Takes the file's mapping lock until the handle closes. With `should_wait` it requests the lock
-  // from its holder, and waits behind earlier waiters; without, either gives EBUSY.
-  Result<void> claim_mapping(const Caller& caller, bool should_wait = false);
-  // True if this handle has the mapping lock, and another has requested it. The request changes the
-  // file's content version.
-  Result<bool> is_mapping_requested(const Caller& caller);
-  // Reads up to kMaxAtomicWriteSize bytes, and reserves their blocks without setting the mtime.
-  // Also fails with EIO if a lock of `lock_holder`, another handle of the file, has been broken.
-  Result<size_t> read_mapped_range(const Caller& caller, uint64_t offset,
-                                   std::span<std::byte> buffer, const File* lock_holder = nullptr);
-  // Writes the bytes that the stores have changed, and no others. Never changes the size. Commits
-  // only while the locks of `lock_holders`, other handles of the file, are intact.
-  Result<void> save_mapped_stores(const Caller& caller, const MappedStores& stores,
-                                  std::span<const std::shared_ptr<File>> lock_holders = {});
 
  private:
   friend class FileSystem;
   friend class LockQueue;
+  friend class MountSupport;
+  friend class TransferSupport;
   explicit File(std::unique_ptr<OpenFile> state);
 
   std::unique_ptr<OpenFile> state_;
@@ -156,11 +113,6 @@ struct Listing {
   std::vector<DirectoryEntry> entries;  // Unordered, without "." and "..".
   uint32_t serial_number = 0;
   uint32_t parent_serial_number = 0;  // `serial_number` if the parent has been freed.
-};
-
-struct LinkedInode {
-  InodeNumber inode{};
-  uint32_t name_count = 0;  // The link count, or 1 for a directory.
 };
 
 // What the caller of FileSystem::resolve_paths() will do with the last name of each path.
@@ -193,23 +145,9 @@ struct ResolvedPaths {
   bool has_access = false;
 };
 
-struct DirectoryState {
-  Attributes attributes;
-  uint64_t rename_version = 0;  // See FileSystem::get_directory_rename_version().
-};
-
 struct FileContent {
   Attributes attributes;  // As from lookup().
   size_t read_size = 0;
-};
-
-struct ContentState {
-  InodeNumber inode{};
-  std::optional<uint64_t> content_version{};  // Empty if the inode could not be loaded.
-  uint64_t size = 0;
-  // The word that every change of the inode writes, and its transaction ID.
-  uint64_t word_address = 0;
-  uint64_t word_transaction_id = 0;
 };
 
 // One host of a pool. Thread-safe. Every operation is linearizable across all hosts, checks POSIX
@@ -230,10 +168,6 @@ class FileSystem {
   // Each time in the result is one that the inode had during the call. Unless it is sealed, a
   // directory's times and link count ignore its entries. `name` may be "." or "..".
   Result<Attributes> lookup(const Caller& caller, InodeNumber parent, std::string_view name);
-  // True if both names lead to one inode at one instant. Fails with ENOENT if one does not exist.
-  Result<bool> is_same_inode(const Caller& caller, InodeNumber first_parent,
-                             std::string_view first_name, InodeNumber second_parent,
-                             std::string_view second_name);
   // Looks up each component of `path`, from the root. Does not follow symbolic links.
   Result<Attributes> lookup_path(const Caller& caller, std::string_view path);
   // Looks up all names at one instant. That takes a remote host one round trip, and at most one
@@ -253,9 +187,6 @@ class FileSystem {
   // across the files. A remote host handles many files in one round trip.
   Result<std::vector<uint64_t>> use_files(const Caller& caller, std::span<const std::string> paths);
   Result<Attributes> get_attributes(const Caller& caller, InodeNumber inode);
-  // Each element has only its `inode`, or is an earlier result. Thousands of unchanged files share
-  // one round trip.
-  Result<void> update_content_states(const Caller& caller, std::span<ContentState> states);
   // chmod, chown, truncate and utimens. The link count of the result is from the change or later.
   Result<Attributes> set_attributes(const Caller& caller, InodeNumber inode,
                                     const AttributeUpdate& update);
@@ -315,12 +246,9 @@ class FileSystem {
   // and with EBUSY while any host has it open.
   Result<void> unlink(const Caller& caller, InodeNumber parent, std::string_view name,
                       const std::optional<UnlinkCondition>& condition = std::nullopt);
-  // Fails with ECANCELED unless `name` refers to `inode`, which may be in use.
-  Result<void> unlink_inode(const Caller& caller, InodeNumber parent, std::string_view name,
-                            InodeNumber inode);
-  // Like unlink() with `condition`, or if `ignores_use`, like unlink_inode(). Also fails with
-  // ECANCELED unless the file is a cache entry below `scope.root`. With `ignores_use`, it may also
-  // be an empty directory.
+  // Like unlink() with `condition`, and also fails with ECANCELED unless the file is a cache entry
+  // below `scope.root`. With `ignores_use`, only the inode number of `condition` must match, and
+  // the inode may be open or an empty directory.
   Result<void> unlink_cache_entry(const Caller& caller, InodeNumber parent, std::string_view name,
                                   const UnlinkCondition& condition, const EntryScope& scope,
                                   bool ignores_use);
@@ -343,30 +271,9 @@ class FileSystem {
   Result<DirectorySnapshot> take_directory_snapshot(const Caller& caller, InodeNumber directory);
   // Copies all entries of a snapshot.
   Result<Listing> list_directory(const Caller& caller, InodeNumber directory);
-  // For a directory whose listing fails because of a damaged name. Returns each intact entry that
-  // exists throughout the call, and is no snapshot. Only for the superuser.
-  Result<std::vector<DirectoryEntry>> list_intact_entries(const Caller& caller,
-                                                          InodeNumber directory);
-  // Returns every unsealed inode that has a name throughout the call, wherever it moves, and some
-  // that have one only for a part of it. Reads the whole table. Only for the superuser.
-  Result<std::vector<LinkedInode>> list_inodes(const Caller& caller);
   // Returns each selected inode that has a name throughout the call and is the caller's, which for
   // the superuser any is. Fails with EOVERFLOW if the inodes or the buckets exceed one page.
   Result<InodeVersionPage> list_inode_versions(const Caller& caller, const InodeQuery& query);
-  // Reads the start of a regular file and all its attributes at one instant. It is no use of the
-  // file. `buffer` has at most kMaxAtomicWriteSize bytes. `extended_attributes` receives those, as
-  // the pool encodes them. Only for the superuser.
-  Result<FileContent> read_file_version(const Caller& caller, InodeNumber file,
-                                        std::span<std::byte> buffer,
-                                        std::string* extended_attributes = nullptr);
-  // Returns the inode that `name` in `directory` had when mkfs wrote the base image, or 0. Only for
-  // the superuser.
-  Result<InodeNumber> find_base_entry(const Caller& caller, InodeNumber directory,
-                                      std::string_view name);
-  // Returns a value that changes whenever any directory is renamed.
-  Result<uint64_t> get_directory_rename_version(const Caller& caller);
-  // That and get_attributes(), in the round trips of the latter.
-  Result<DirectoryState> get_directory_state(const Caller& caller, InodeNumber directory);
 
   // Fixes the name, mode and owner of `directory` and its ancestors. The caller must
   // own each directory that is not pinned yet.
@@ -401,13 +308,6 @@ class FileSystem {
   uint32_t get_host_index() const;
   // A random number that mkfs has chosen. Copies of a pool share it.
   uint64_t get_pool_id() const;
-  // The time without a heartbeat after which a host expires, and others can break its locks.
-  std::chrono::milliseconds get_lease() const;
-  // After an outage, another host may be about to expire this one. True if none can for half a
-  // lease. False until the next heartbeat otherwise.
-  Result<bool> confirm_lease(const Caller& caller);
-  // Changes FileSystemOptions::is_read_only for later calls.
-  void set_read_only(bool is_read_only);
   // Returns the name for an Origin::host_id, or "" once other hosts have taken all its records.
   Result<std::string> find_host_name(const Caller& caller, uint32_t host_id);
   // True if operations wait for a network.
@@ -418,6 +318,8 @@ class FileSystem {
   Result<void> set_description(std::string_view description);
 
  private:
+  friend class MountSupport;
+  friend class TransferSupport;
   explicit FileSystem(std::unique_ptr<JoinedVolume> joined);
 
   std::unique_ptr<JoinedVolume> joined_;

@@ -1,6 +1,7 @@
 // Stops a host at every pool access of a call that moves or frees a file's reserved blocks.
 #include <fcntl.h>
 
+#include "fs/mount_support.h"
 #include "simulation/cluster/cluster.h"
 #include "simulation/test_scale.h"
 #include "support/result_assertions.h"
@@ -118,9 +119,9 @@ TEST_P(ReservedBlocksTest, PunchKeepsTheBlockOfAPageThatWasMappedMeanwhile) {
                                                 kBlockSize));
         },
         access_index, [&] { shared.victim.process.pause(); });
-    REQUIRE(file.claim_mapping({}));
+    REQUIRE(MountSupport::claim_mapping(file, {}));
     std::array<std::byte, kBlockSize> page{};
-    REQUIRE(file.read_mapped_range({}, 0, page));
+    REQUIRE(MountSupport::read_mapped_range(file, {}, 0, page));
     shared.victim.process.resume();
     shared.cluster.run_fibers();
     ASSERT_GE(shared.get_block_count(), expected_count) << "access " << access_index;

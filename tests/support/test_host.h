@@ -25,6 +25,7 @@ class TestHost {
   // The result, and the hosts that switch_user() derives from it, obey these protection levels.
   TestHost use_protections(int (*get_protection_level)(Protection)) const;
   FileSystem* operator->() const { return file_system_.get(); }
+  FileSystem& operator*() const { return *file_system_; }
   const Caller& get_caller() const { return caller_; }
 
   Result<InodeNumber> find_inode(std::string_view path) const;

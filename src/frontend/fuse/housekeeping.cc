@@ -8,6 +8,7 @@
 #include "common/thread/interruptible_sleep.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/protocol/notification.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -61,7 +62,8 @@ void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
       const std::scoped_lock lock(handle->closing_mutex);
       if (--handle->closing_tick_count > 0) continue;
       // After another failure, conflicting requests wait for their timeout.
-      const Result<void> result = handle->file.set_closing({.stop_token = stop_token}, false);
+      const Result<void> result =
+          MountSupport::set_closing(handle->file, {.stop_token = stop_token}, false);
       if (!result && result.error().is_outage) handle->closing_tick_count = 1;
     }
   }

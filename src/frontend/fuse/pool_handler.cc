@@ -8,6 +8,7 @@
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/requests/protections.h"
 #include "frontend/fuse/requests/reply_encoding.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -99,7 +100,8 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       shortcuts_(nodes_, directories_, threads_, mount),
       client_(mount,
               [&file_system](const std::stop_token& stop_token) {
-                return file_system.get_directory_rename_version({.stop_token = stop_token})
+                return MountSupport::get_directory_rename_version(file_system,
+                                                                  {.stop_token = stop_token})
                     .map([](uint64_t) {});
               }),
       file_cache_(file_system, mount, client_),

@@ -4,6 +4,7 @@
 #include "fs/data/file_data.h"
 #include "fs/data/reserved_blocks.h"
 #include "fs/lock/locks.h"
+#include "fs/mount_support.h"
 
 namespace poolfs {
 namespace {
@@ -57,27 +58,28 @@ Result<void> flush_dirty_pages(OpenFile& file, const Caller& caller,
 
 }  // namespace
 
-Result<size_t> File::read_mapped_range(const Caller& caller, uint64_t offset,
-                                       std::span<std::byte> buffer, const File* lock_holder) {
-  if (!state_->is_readable() || !state_->is_writable()) return make_error(EBADF);
+Result<size_t> MountSupport::read_mapped_range(File& file, const Caller& caller, uint64_t offset,
+                                               std::span<std::byte> buffer,
+                                               const File* lock_holder) {
+  if (!file.state_->is_readable() || !file.state_->is_writable()) return make_error(EBADF);
   if (buffer.size() > kMaxAtomicWriteSize) return make_error(EINVAL);
   BlockRange unreserved_blocks;
   const auto read_and_check = [&](Context& context) -> Result<size_t> {
-    const Inode inode = TRY(load_open_file(context, *state_));
+    const Inode inode = TRY(load_open_file(context, *file.state_));
     if (lock_holder != nullptr) TRY(check_handle_locks(context, *lock_holder->state_));
     // Check the reservation before reading. The read may restrict the validation to ignore appends,
     // after which an append could free an extent node that this check copies.
     const uint64_t size =
         std::min<uint64_t>(buffer.size(), inode.record.size - std::min(inode.record.size, offset));
     unreserved_blocks = get_block_range(offset, offset + size);
-    if (size == 0 || TRY(is_range_reserved(context, *state_, inode, unreserved_blocks))) {
+    if (size == 0 || TRY(is_range_reserved(context, *file.state_, inode, unreserved_blocks))) {
       unreserved_blocks = {};
     }
-    return read_open_file(context, *state_, inode, offset, buffer);
+    return read_open_file(context, *file.state_, inode, offset, buffer);
   };
-  const size_t size = TRY(state_->volume.run(caller, Access::kRead, read_and_check));
+  const size_t size = TRY(file.state_->volume.run(caller, Access::kRead, read_and_check));
   if (unreserved_blocks.first == unreserved_blocks.end) return size;
-  BlockReserver reserver(*state_, caller, ReservationLifetime::kMapping);
+  BlockReserver reserver(*file.state_, caller, ReservationLifetime::kMapping);
   const Result<void> result = reserver.reserve_range(unreserved_blocks);
   if (result) reserver.keep_blocks();
   // The mapping of an immutable file needs no blocks, and must still serve loads.
@@ -85,20 +87,21 @@ Result<size_t> File::read_mapped_range(const Caller& caller, uint64_t offset,
   return size;
 }
 
-Result<void> File::save_mapped_stores(const Caller& caller, const MappedStores& stores,
-                                      std::span<const std::shared_ptr<File>> lock_holders) {
-  if (!state_->is_writable()) return make_error(EBADF);
+Result<void> MountSupport::save_mapped_stores(File& file, const Caller& caller,
+                                              const MappedStores& stores,
+                                              std::span<const std::shared_ptr<File>> lock_holders) {
+  if (!file.state_->is_writable()) return make_error(EBADF);
   const size_t size = stores.modified.size();
   if (size != stores.original.size() || size > kMaxAtomicWriteSize) return make_error(EINVAL);
   std::vector<OpenFile*> holders;
   for (const auto& holder : lock_holders) holders.push_back(holder->state_.get());
-  Result<void> result = flush_dirty_pages(*state_, caller, stores, holders);
+  Result<void> result = flush_dirty_pages(*file.state_, caller, stores, holders);
   if (result || result.error().code != ENOSPC) return result;
   // On a full pool, the spare blocks cover kOverwriteBlockCount blocks at a time. An unaligned part
   // touches one block more than its size.
   constexpr size_t kPartSize = (kOverwriteBlockCount - 1) * kBlockSize;
   for (size_t start = 0; start < size; start += kPartSize) {
-    TRY(flush_dirty_pages(*state_, caller,
+    TRY(flush_dirty_pages(*file.state_, caller,
                           select_dirty_range(stores, start, std::min(size - start, kPartSize)),
                           holders));
   }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/timestamp.h"
+#include "fs/mount_support.h"
 #include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
@@ -279,12 +280,12 @@ void flush_overdue_access_times(Volume& volume, const std::stop_token& stop_toke
   }
 }
 
-void File::set_no_access_time(bool is_set) {
-  state_->has_no_access_time.store(is_set, std::memory_order_relaxed);
+void MountSupport::set_no_access_time(File& file, bool is_set) {
+  file.state_->has_no_access_time.store(is_set, std::memory_order_relaxed);
 }
 
-void File::save_access_times(const Caller& caller) {
-  save_pending_access(state_->volume, caller.stop_token, state_->get_inode_number());
+void MountSupport::save_access_times(File& file, const Caller& caller) {
+  save_pending_access(file.state_->volume, caller.stop_token, file.state_->get_inode_number());
 }
 
 }  // namespace poolfs

@@ -25,7 +25,7 @@ struct OpenFile {
 
   // R9: keeps `inode` allocated if the attempt succeeds.
   Result<void> protect_inode(Context& context, const Inode& inode);
-  // For a committed change. See File::track_content_version().
+  // For a committed change. See MountSupport::track_content_version().
   void advance_version(VersionChange change) const {
     if (tracked_version != nullptr)
       tracked_version->compare_exchange_strong(change.from, change.to);

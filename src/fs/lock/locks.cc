@@ -8,6 +8,7 @@
 #include "format/clock_words.h"
 #include "fs/lock/lock_queue.h"
 #include "fs/lock/lock_set.h"
+#include "fs/mount_support.h"
 #include "fs/runtime/lease.h"
 #include "host/host_table.h"
 
@@ -276,58 +277,59 @@ Result<std::optional<FileLock>> File::find_conflicting_lock(const Caller& caller
                   conflict->first_byte, conflict->last_byte};
 }
 
-Result<bool> File::has_intact_locks(const Caller& caller) {
-  if (state_->lock_incarnation == 0) return true;
-  return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
-    const LockSet set = TRY(load_locks(context, state_->get_inode_number()));
-    if (!check_not_broken(context, *state_, set)) return false;
+Result<bool> MountSupport::has_intact_locks(File& file, const Caller& caller) {
+  if (file.state_->lock_incarnation == 0) return true;
+  return file.state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
+    const LockSet set = TRY(load_locks(context, file.state_->get_inode_number()));
+    if (!check_not_broken(context, *file.state_, set)) return false;
     // Otherwise any host could break the locks until the next heartbeat.
     TRY(renew_expired_lease(context));
     return true;
   });
 }
 
-Result<void> File::set_closing(const Caller& caller, bool is_closing) {
-  if (state_->lock_incarnation == 0) return {};
-  return state_->volume.run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
-    LockSet set = TRY(load_locks(context, state_->get_inode_number()));
-    LockVector locks(set.locks, context.txn.get_arena());
-    for (LockEntry& lock : locks) {
-      if (!is_set_through(lock, *state_)) continue;
-      lock.close_sequence = is_closing ? lock.close_sequence % UINT8_MAX + 1 : 0;
-    }
-    return store_locks(context, set, locks);
-  });
+Result<void> MountSupport::set_closing(File& file, const Caller& caller, bool is_closing) {
+  if (file.state_->lock_incarnation == 0) return {};
+  return file.state_->volume.run(
+      caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
+        LockSet set = TRY(load_locks(context, file.state_->get_inode_number()));
+        LockVector locks(set.locks, context.txn.get_arena());
+        for (LockEntry& lock : locks) {
+          if (!is_set_through(lock, *file.state_)) continue;
+          lock.close_sequence = is_closing ? lock.close_sequence % UINT8_MAX + 1 : 0;
+        }
+        return store_locks(context, set, locks);
+      });
 }
 
-Result<void> File::mark_running(const Caller& caller) {
-  return set_mark(*state_, caller, LockKind::kExecution);
+Result<void> MountSupport::mark_running(File& file, const Caller& caller) {
+  return set_mark(*file.state_, caller, LockKind::kExecution);
 }
 
-Result<void> File::mark_writing(const Caller& caller) {
-  return set_mark(*state_, caller, LockKind::kWriter);
+Result<void> MountSupport::mark_writing(File& file, const Caller& caller) {
+  return set_mark(*file.state_, caller, LockKind::kWriter);
 }
 
-Result<void> File::claim_mapping(const Caller& caller, bool should_wait) {
+Result<void> MountSupport::claim_mapping(File& file, const Caller& caller, bool should_wait) {
   const FileLock claim{.type = LockType::kExclusive,
-                       .owner = reinterpret_cast<uintptr_t>(state_.get())};
+                       .owner = reinterpret_cast<uintptr_t>(file.state_.get())};
   if (should_wait) {
-    return LockQueue::wait_for_lock(*this, claim, caller.stop_token, LockKind::kMapping, [&] {
-      return state_->volume.run(caller, Access::kCoordinate, [&](Context& context) {
-        return request_mapping_lock(context, state_->get_inode_number());
+    return LockQueue::wait_for_lock(file, claim, caller.stop_token, LockKind::kMapping, [&] {
+      return file.state_->volume.run(caller, Access::kCoordinate, [&](Context& context) {
+        return request_mapping_lock(context, file.state_->get_inode_number());
       });
     });
   }
-  if (TRY(LockQueue::try_lock_in_order(*this, claim, caller.stop_token, LockKind::kMapping)))
+  if (TRY(LockQueue::try_lock_in_order(file, claim, caller.stop_token, LockKind::kMapping)))
     return {};
   return make_error(EBUSY);
 }
 
-Result<bool> File::is_mapping_requested(const Caller& caller) {
-  return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
-    const LockSet set = TRY(load_locks(context, state_->get_inode_number()));
+Result<bool> MountSupport::is_mapping_requested(File& file, const Caller& caller) {
+  return file.state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
+    const LockSet set = TRY(load_locks(context, file.state_->get_inode_number()));
     return std::ranges::any_of(set.locks, [&](const LockEntry& lock) {
-      return is_held_mapping_lock(lock) && is_set_through(lock, *state_) &&
+      return is_held_mapping_lock(lock) && is_set_through(lock, *file.state_) &&
              lock.close_sequence != 0;
     });
   });

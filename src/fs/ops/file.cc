@@ -7,7 +7,9 @@
 #include "fs/inode/last_use.h"
 #include "fs/inode/modify_time_check.h"
 #include "fs/lock/locks.h"
+#include "fs/mount_support.h"
 #include "fs/ops/set_attributes.h"
+#include "fs/transfer_support.h"
 
 namespace poolfs {
 namespace {
@@ -191,8 +193,8 @@ const Attributes& File::get_initial_attributes() const { return state_->attribut
 
 bool File::was_created() const { return state_->was_created; }
 
-void File::track_content_version(std::atomic<uint64_t>& version) {
-  state_->tracked_version = &version;
+void MountSupport::track_content_version(File& file, std::atomic<uint64_t>& version) {
+  file.state_->tracked_version = &version;
 }
 
 Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::byte> buffer) {
@@ -232,9 +234,9 @@ Result<void> File::allocate(const Caller& caller, int mode, uint64_t offset, uin
   return allocate_range(*state_, caller, get_block_range(offset, end), mode == 0 ? end : 0);
 }
 
-Result<uint64_t> File::get_overwrite_version(const Caller& caller) {
-  return state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<uint64_t> {
-    const Inode inode = TRY(load_open_file(context, *state_));
+Result<uint64_t> TransferSupport::get_overwrite_version(File& file, const Caller& caller) {
+  return file.state_->volume.run(caller, Access::kRead, [&](Context& context) -> Result<uint64_t> {
+    const Inode inode = TRY(load_open_file(context, *file.state_));
     const Word guard = TRY(context.txn.load_original(get_overwrite_guard(context.layout, inode)));
     return static_cast<uint64_t>(get_transaction_id(guard));
   });

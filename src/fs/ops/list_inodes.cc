@@ -4,6 +4,7 @@
 #include "fs/inode/inode.h"
 #include "fs/inode/permissions.h"
 #include "fs/inode/table_scan.h"
+#include "fs/transfer_support.h"
 
 namespace poolfs {
 namespace {
@@ -40,24 +41,26 @@ Result<InodeVersion> load_inode_version(Context& context, InodeNumber number) {
 }  // namespace
 
 // R4: an inode never leaves its slot, so one scan finds each that exists throughout.
-Result<std::vector<LinkedInode>> FileSystem::list_inodes(const Caller& caller) {
+Result<std::vector<LinkedInode>> TransferSupport::list_inodes(FileSystem& file_system,
+                                                              const Caller& caller) {
   if (!is_superuser(caller)) return make_error(EPERM);
-  const Layout& layout = volume_->get_layout();
-  const ImageReader& image = volume_->get_image();
+  const Layout& layout = file_system.volume_->get_layout();
+  const ImageReader& image = file_system.volume_->get_image();
   NameCounts counts;
   for (uint64_t number = 1; number <= image.get_inode_count(); number += kBaseInodesPerScan) {
-    TRY(volume_->run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
-      return scan_base_inodes(connection, image, number, counts);
-    }));
+    TRY(file_system.volume_->run_with_connection(
+        caller.stop_token, [&](ReconnectingConnection& connection) {
+          return scan_base_inodes(connection, image, number, counts);
+        }));
   }
-  TRY(scan_table_records(*volume_, caller, RecordKind::kInode,
+  TRY(scan_table_records(*file_system.volume_, caller, RecordKind::kInode,
                          [&](std::span<const std::byte> record) {
                            // An overlay record overrides the base image.
                            if (const auto inode = decode_inode(layout, record))
                              counts[inode->record.number] = inode->record.link_count;
                          }));
-  const Word checksum_word =
-      TRY(volume_->run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
+  const Word checksum_word = TRY(file_system.volume_->run_with_connection(
+      caller.stop_token, [&](ReconnectingConnection& connection) {
         return load_word(connection, layout.get_image_checksum_word());
       }));
   counts.erase(InodeNumber{checksum_word.value});
@@ -101,14 +104,14 @@ Result<InodeVersionPage> FileSystem::list_inode_versions(const Caller& caller,
   return page;
 }
 
-Result<InodeNumber> FileSystem::find_base_entry(const Caller& caller, InodeNumber directory,
-                                                std::string_view name) {
+Result<InodeNumber> TransferSupport::find_base_entry(FileSystem& file_system, const Caller& caller,
+                                                     InodeNumber directory, std::string_view name) {
   if (!is_superuser(caller)) return make_error(EPERM);
   if (!is_base_inode(directory)) return kNoInode;
-  return volume_->run_with_connection(
+  return file_system.volume_->run_with_connection(
       caller.stop_token, [&](ReconnectingConnection& connection) -> Result<InodeNumber> {
-        const ImageInode base = TRY(volume_->read_base_inode(connection, directory));
-        const auto entry = TRY(volume_->get_image().find_entry(connection, base, name));
+        const ImageInode base = TRY(file_system.volume_->read_base_inode(connection, directory));
+        const auto entry = TRY(file_system.volume_->get_image().find_entry(connection, base, name));
         return entry ? entry->inode : kNoInode;
       });
 }

@@ -6,6 +6,7 @@
 #include "fs/inode/permissions.h"
 #include "fs/listing/listing_scan.h"
 #include "fs/listing/snapshot_version.h"
+#include "fs/transfer_support.h"
 
 namespace poolfs {
 namespace {
@@ -36,19 +37,21 @@ Result<std::vector<DirectoryEntry>> list_candidates(Volume& volume,
 
 }  // namespace
 
-Result<std::vector<DirectoryEntry>> FileSystem::list_intact_entries(const Caller& caller,
-                                                                    InodeNumber directory) {
+Result<std::vector<DirectoryEntry>> TransferSupport::list_intact_entries(FileSystem& file_system,
+                                                                         const Caller& caller,
+                                                                         InodeNumber directory) {
   if (!is_superuser(caller)) return make_error(EPERM);
-  const SnapshotVersion version = TRY(load_snapshot_version(*volume_, caller, directory));
-  const std::vector<DirectoryEntry> candidates =
-      TRY(volume_->run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
-        return list_candidates(*volume_, connection, directory, version.roots);
+  const SnapshotVersion version =
+      TRY(load_snapshot_version(*file_system.volume_, caller, directory));
+  const std::vector<DirectoryEntry> candidates = TRY(file_system.volume_->run_with_connection(
+      caller.stop_token, [&](ReconnectingConnection& connection) {
+        return list_candidates(*file_system.volume_, connection, directory, version.roots);
       }));
   std::vector<DirectoryEntry> entries;
   std::set<std::string_view> names;
   for (const DirectoryEntry& entry : candidates) {
-    const auto inode =
-        volume_->run(caller, Access::kRead, [&](Context& context) -> Result<InodeNumber> {
+    const auto inode = file_system.volume_->run(
+        caller, Access::kRead, [&](Context& context) -> Result<InodeNumber> {
           const Inode parent = TRY(load_directory(context, directory));
           return TRY(find_name(context, parent, entry.name)).inode;
         });

@@ -6,6 +6,8 @@
 #include "fs/inode/attribute_record.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
+#include "fs/mount_support.h"
+#include "fs/transfer_support.h"
 
 namespace poolfs {
 namespace {
@@ -59,10 +61,10 @@ Result<Attributes> FileSystem::lookup(const Caller& caller, InodeNumber parent,
   });
 }
 
-Result<bool> FileSystem::is_same_inode(const Caller& caller, InodeNumber first_parent,
-                                       std::string_view first_name, InodeNumber second_parent,
-                                       std::string_view second_name) {
-  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
+Result<bool> MountSupport::is_same_inode(FileSystem& file_system, const Caller& caller,
+                                         InodeNumber first_parent, std::string_view first_name,
+                                         InodeNumber second_parent, std::string_view second_name) {
+  return file_system.volume_->run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
     const Inode first = TRY(look_up_inode(context, first_parent, first_name));
     const Inode second = TRY(look_up_inode(context, second_parent, second_name));
     return first.record.number == second.record.number;
@@ -75,37 +77,41 @@ Result<Attributes> FileSystem::get_attributes(const Caller& caller, InodeNumber 
   });
 }
 
-Result<FileContent> FileSystem::read_file_version(const Caller& caller, InodeNumber file,
-                                                  std::span<std::byte> buffer,
-                                                  std::string* extended_attributes) {
+Result<FileContent> TransferSupport::read_file_version(FileSystem& file_system,
+                                                       const Caller& caller, InodeNumber file,
+                                                       std::span<std::byte> buffer,
+                                                       std::string* extended_attributes) {
   if (!is_superuser(caller)) return make_error(EPERM);
-  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<FileContent> {
-    const Inode inode = TRY(load_inode(context, file));
-    if (!S_ISREG(inode.record.mode) || buffer.size() > kMaxAtomicWriteSize)
-      return make_error(EINVAL);
-    const Attributes attributes = TRY(load_attributes(context, inode));
-    if (extended_attributes != nullptr)
-      *extended_attributes =
-          encode_extended_attributes(TRY(load_extended_attributes(context, inode)));
-    return FileContent{attributes, TRY(read_data(context, inode, 0, buffer))};
-  });
+  return file_system.volume_->run(
+      caller, Access::kRead, [&](Context& context) -> Result<FileContent> {
+        const Inode inode = TRY(load_inode(context, file));
+        if (!S_ISREG(inode.record.mode) || buffer.size() > kMaxAtomicWriteSize)
+          return make_error(EINVAL);
+        const Attributes attributes = TRY(load_attributes(context, inode));
+        if (extended_attributes != nullptr)
+          *extended_attributes =
+              encode_extended_attributes(TRY(load_extended_attributes(context, inode)));
+        return FileContent{attributes, TRY(read_data(context, inode, 0, buffer))};
+      });
 }
 
-Result<DirectoryState> FileSystem::get_directory_state(const Caller& caller,
-                                                       InodeNumber directory) {
-  return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<DirectoryState> {
-    const Inode inode = TRY(load_inode(context, directory));
-    const PoolOffset address = context.layout.get_directory_move_word();
-    context.txn.refresh(address);
-    const Attributes attributes = TRY(load_attributes(context, inode));
-    const std::span<const Word> words = TRY(context.txn.sample(address, 1));
-    TRY(context.txn.validate());
-    return DirectoryState{attributes, TRY(context.txn.resolve(address, words[0])).tag};
-  });
+Result<DirectoryState> MountSupport::get_directory_state(FileSystem& file_system,
+                                                         const Caller& caller,
+                                                         InodeNumber directory) {
+  return file_system.volume_->run(
+      caller, Access::kRead, [&](Context& context) -> Result<DirectoryState> {
+        const Inode inode = TRY(load_inode(context, directory));
+        const PoolOffset address = context.layout.get_directory_move_word();
+        context.txn.refresh(address);
+        const Attributes attributes = TRY(load_attributes(context, inode));
+        const std::span<const Word> words = TRY(context.txn.sample(address, 1));
+        TRY(context.txn.validate());
+        return DirectoryState{attributes, TRY(context.txn.resolve(address, words[0])).tag};
+      });
 }
 
-Result<void> FileSystem::update_content_states(const Caller& caller,
-                                               std::span<ContentState> states) {
+Result<void> MountSupport::update_content_states(FileSystem& file_system, const Caller& caller,
+                                                 std::span<ContentState> states) {
   constexpr size_t kMaxBatchSize = 2048;
   std::vector<Word> words(states.size());
   std::vector<PoolOperation> loads;
@@ -115,10 +121,11 @@ Result<void> FileSystem::update_content_states(const Caller& caller,
         PoolOperation::make_load(PoolOffset{states[index].word_address}, {&words[index], 1}));
   }
   for (size_t start = 0; start < loads.size(); start += kMaxBatchSize) {
-    TRY(volume_->run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
-      return connection.execute_reads(
-          std::span(loads).subspan(start, std::min(kMaxBatchSize, loads.size() - start)));
-    }));
+    TRY(file_system.volume_->run_with_connection(
+        caller.stop_token, [&](ReconnectingConnection& connection) {
+          return connection.execute_reads(
+              std::span(loads).subspan(start, std::min(kMaxBatchSize, loads.size() - start)));
+        }));
   }
   for (size_t index = 0; index < states.size(); ++index) {
     ContentState& state = states[index];
@@ -137,7 +144,8 @@ Result<void> FileSystem::update_content_states(const Caller& caller,
       return ContentState{state.inode, inode.content_version, inode.record.size,
                           to_integer(address), static_cast<uint64_t>(transaction_id)};
     };
-    state = volume_->run(caller, Access::kRead, load_state).value_or(ContentState{state.inode});
+    state = file_system.volume_->run(caller, Access::kRead, load_state)
+                .value_or(ContentState{state.inode});
   }
   return {};
 }

@@ -8,6 +8,7 @@
 #include "fs/eviction/tree_usage.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
+#include "fs/mount_support.h"
 
 namespace poolfs {
 namespace {
@@ -156,8 +157,9 @@ Result<void> invalidate_old_path(Context& context, Side& side,
 
 }  // namespace
 
-Result<uint64_t> FileSystem::get_directory_rename_version(const Caller& caller) {
-  return volume_->run_with_connection(
+Result<uint64_t> MountSupport::get_directory_rename_version(FileSystem& file_system,
+                                                            const Caller& caller) {
+  return file_system.volume_->run_with_connection(
       caller.stop_token, [](ReconnectingConnection& connection) -> Result<uint64_t> {
         return TRY(load_word(connection, connection.get_layout().get_directory_move_word())).tag;
       });

@@ -5,6 +5,7 @@
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 #include "fs/ops/lookup.h"
+#include "fs/transfer_support.h"
 
 namespace poolfs {
 namespace {
@@ -115,10 +116,11 @@ Result<void> FileSystem::unlink(const Caller& caller, InodeNumber parent, std::s
                       });
 }
 
-Result<void> FileSystem::unlink_inode(const Caller& caller, InodeNumber parent,
-                                      std::string_view name, InodeNumber inode) {
+Result<void> TransferSupport::unlink_inode(FileSystem& file_system, const Caller& caller,
+                                           InodeNumber parent, std::string_view name,
+                                           InodeNumber inode) {
   return remove_child(
-      *volume_, caller, parent, name, /*scope=*/nullptr,
+      *file_system.volume_, caller, parent, name, /*scope=*/nullptr,
       [inode](Context&, const Inode& found) { return check_same_inode(found, inode); });
 }
 

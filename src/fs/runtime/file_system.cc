@@ -1,4 +1,5 @@
 // The members of FileSystem that are not operations on files.
+#include "fs/mount_support.h"
 #include "fs/reclaim/reclaim.h"
 #include "fs/reclaim/space_usage.h"
 #include "fs/runtime/joined_volume.h"
@@ -43,14 +44,15 @@ uint32_t FileSystem::get_host_index() const {
 
 uint64_t FileSystem::get_pool_id() const { return volume_->get_layout().get_geometry().hash_seed; }
 
-std::chrono::milliseconds FileSystem::get_lease() const {
-  return std::chrono::milliseconds(volume_->get_layout().get_geometry().lease_milliseconds);
+std::chrono::milliseconds MountSupport::get_lease(const FileSystem& file_system) {
+  return std::chrono::milliseconds(
+      file_system.volume_->get_layout().get_geometry().lease_milliseconds);
 }
 
-Result<bool> FileSystem::confirm_lease(const Caller& caller) {
-  Membership& membership = volume_->get_membership();
+Result<bool> MountSupport::confirm_lease(FileSystem& file_system, const Caller& caller) {
+  Membership& membership = file_system.volume_->get_membership();
   const auto has_recent_heartbeat = [&] {
-    return membership.get_heartbeat_age() < get_lease() / 2;
+    return membership.get_heartbeat_age() < get_lease(file_system) / 2;
   };
   if (!has_recent_heartbeat()) return false;
   // A monitor loads the record before the heartbeat. So the new stamp makes each expiry fail that
@@ -64,11 +66,13 @@ Result<bool> FileSystem::confirm_lease(const Caller& caller) {
       return false;
     return change_host_state(connection, *pool_context.host, word, HostState::kLive);
   };
-  return TRY(volume_->run_with_connection(caller.stop_token, rewrite_record)) &&
+  return TRY(file_system.volume_->run_with_connection(caller.stop_token, rewrite_record)) &&
          has_recent_heartbeat();
 }
 
-void FileSystem::set_read_only(bool is_read_only) { volume_->set_read_only(is_read_only); }
+void MountSupport::set_read_only(FileSystem& file_system, bool is_read_only) {
+  file_system.volume_->set_read_only(is_read_only);
+}
 
 Result<std::string> FileSystem::find_host_name(const Caller& caller, uint32_t host_id) {
   return volume_->run_with_connection(caller.stop_token, [=](ReconnectingConnection& connection) {

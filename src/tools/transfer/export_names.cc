@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "common/thread/parallel_tasks.h"
+#include "fs/transfer_support.h"
 #include "tools/transfer/export_links.h"
 
 namespace poolfs {
@@ -23,7 +24,7 @@ class NameCollector {
       : file_system_(file_system), includes_sealed_(includes_sealed) {}
 
   Result<SourceNames> collect_all() {
-    required_inodes_ = TRY(file_system_.list_inodes({}));
+    required_inodes_ = TRY(TransferSupport::list_inodes(file_system_, {}));
     TRY(load_linked_files());
     int walk_count = 0;
     do {
@@ -97,7 +98,7 @@ class NameCollector {
   Result<std::vector<DirectoryEntry>> list_children(InodeNumber inode) {
     Result<Listing> listing = file_system_.list_directory({}, inode);
     if (record_damage(listing, inode, "the damaged entries"))
-      return file_system_.list_intact_entries({}, inode);
+      return TransferSupport::list_intact_entries(file_system_, {}, inode);
     return TRY(std::move(listing)).entries;
   }
 
@@ -305,8 +306,8 @@ class NameCollector {
     for (const InodeNumber inode : std::span(names_.directory_order).subspan(1)) {
       SourceDirectory& directory = names_.directories.at(inode);
       if (!names_.directories.at(directory.parent).has_base_path) continue;
-      const InodeNumber base_inode = TRY(
-          file_system_.find_base_entry({}, directory.parent, get_entry_name(directory.entry.path)));
+      const InodeNumber base_inode = TRY(TransferSupport::find_base_entry(
+          file_system_, {}, directory.parent, get_entry_name(directory.entry.path)));
       directory.has_base_path = base_inode == inode;
       directory.entry.replaces_base_entry = base_inode != inode && base_inode != InodeNumber{};
     }

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "common/thread/parallel_tasks.h"
+#include "fs/transfer_support.h"
 #include "tools/transfer/archive_stream.h"
 #include "tools/transfer/export_names.h"
 
@@ -123,9 +124,10 @@ class Exporter {
   Result<void> omit_base_paths(std::vector<SourceName>& names) {
     std::vector<SourceName> other_names;
     for (const SourceName& name : names) {
-      const bool is_base_path = name.directory->has_base_path &&
-                                TRY(file_system_.find_base_entry(
-                                    {}, name.get_parent(), name.child->name)) == name.child->inode;
+      const bool is_base_path =
+          name.directory->has_base_path &&
+          TRY(TransferSupport::find_base_entry(file_system_, {}, name.get_parent(),
+                                               name.child->name)) == name.child->inode;
       if (!is_base_path) other_names.push_back(name);
     }
     const std::lock_guard lock(mutex_);
@@ -332,14 +334,15 @@ class Exporter {
       if (attempt > 0 && attributes.size < kMaxAtomicWriteSize) {
         // One read is atomic, and a short one has reached the end of the file.
         entry.content = TRY(ContentBuffer::create(kMaxAtomicWriteSize));
-        const FileContent version = TRY(file_system_.read_file_version(
-            {}, attributes.inode, entry.content.get_bytes(), &entry.extended_attributes));
+        const FileContent version = TRY(TransferSupport::read_file_version(
+            file_system_, {}, attributes.inode, entry.content.get_bytes(),
+            &entry.extended_attributes));
         attributes = version.attributes;
         entry.content.shrink_to(version.read_size);
         if (entry.content.get_bytes().size() < kMaxAtomicWriteSize) return true;
         continue;
       }
-      if (attempt > 0) overwrite_version = TRY(file.get_overwrite_version({}));
+      if (attempt > 0) overwrite_version = TRY(TransferSupport::get_overwrite_version(file, {}));
       entry.extended_attributes.clear();
       TRY(export_extended_attributes(file_system_, entry));
       TRY(read_content(file, entry));
@@ -381,7 +384,7 @@ class Exporter {
   Result<bool> confirm_content(File& file, const ArchiveEntry& entry, uint64_t overwrite_version) {
     return entry.get_file_size() == entry.attributes.size &&
            TRY(has_same_last_block(file, entry)) && TRY(has_content(file, entry)) &&
-           TRY(file.get_overwrite_version({})) == overwrite_version &&
+           TRY(TransferSupport::get_overwrite_version(file, {})) == overwrite_version &&
            has_same_size_and_time(TRY(file_system_.get_attributes({}, entry.attributes.inode)),
                                   entry.attributes);
   }

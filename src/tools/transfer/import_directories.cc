@@ -4,6 +4,7 @@
 
 #include "common/os/environment.h"
 #include "common/thread/parallel_tasks.h"
+#include "fs/transfer_support.h"
 
 namespace poolfs {
 
@@ -136,8 +137,9 @@ Result<void> ImportDirectories::remove_base_directory(std::string_view path) {
   if (tree.has_sealed_file) return displace_directory(path, tree);
   for (; !tree.names.empty(); tree.names.pop_back()) {
     const auto& [directory, entry] = tree.names.back();
-    TRY(S_ISDIR(entry.type) ? file_system_.remove_directory({}, directory, entry.name)
-                            : file_system_.unlink_inode({}, directory, entry.name, entry.inode));
+    TRY(S_ISDIR(entry.type)
+            ? file_system_.remove_directory({}, directory, entry.name)
+            : TransferSupport::unlink_inode(file_system_, {}, directory, entry.name, entry.inode));
   }
   return {};
 }

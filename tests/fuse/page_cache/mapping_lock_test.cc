@@ -7,6 +7,7 @@
 #include <cstring>
 #include <list>
 
+#include "fs/mount_support.h"
 #include "fuse/fixtures.h"
 #include "support/result_assertions.h"
 #include "support/shared_mapping.h"
@@ -199,7 +200,7 @@ TEST_P(MappingLockTest, DescriptorWithoutAMappingKeepsNoMappingLock) {
     // Unlike a page fault, a claim that does not wait requests no handover.
     const auto host = REQUIRE(FileSystem::join(REQUIRE(open_pool(cluster_->get_pool_location()))));
     File file = REQUIRE(host->open_at({}, kRootInode, "file", O_RDWR));
-    EXPECT_TRUE(wait_until([&] { return file.claim_mapping({}).has_value(); }));
+    EXPECT_TRUE(wait_until([&] { return MountSupport::claim_mapping(file, {}).has_value(); }));
   }
   EXPECT_EQ(try_mapped_store(second_ / "file", 1, 'b'), 0);
 }

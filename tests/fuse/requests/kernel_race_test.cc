@@ -3,6 +3,7 @@
 
 #include <future>
 
+#include "fs/mount_support.h"
 #include "fuse/fixtures.h"
 #include "support/result_assertions.h"
 
@@ -39,7 +40,7 @@ class KernelRaceTest : public ObservedMountTest {
     const auto start_program = [&] {
       program = REQUIRE(host->open_at({}, kRootInode, "file", O_WRONLY | O_CREAT, 0755));
       REQUIRE(program->write({}, 0, std::as_bytes(std::span(std::string_view("remote")))));
-      REQUIRE(program->mark_running({}));
+      REQUIRE(MountSupport::mark_running(*program, {}));
       observed_->set_hook(
           FUSE_CREATE, "",
           [&] {
@@ -65,7 +66,7 @@ class KernelRaceTest : public ObservedMountTest {
     std::optional<File> program = REQUIRE(host->open_at({}, kRootInode, name, O_RDONLY));
     const auto start_program = [&] {
       EXPECT_EQ(chmod((remote_ / name).c_str(), 0755), 0);
-      REQUIRE(program->mark_running({}));
+      REQUIRE(MountSupport::mark_running(*program, {}));
       observed_->set_hook(
           opcode, "", [&] { program.reset(); }, kBeforeWait);
     };

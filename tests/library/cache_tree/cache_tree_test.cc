@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "common/bits.h"
+#include "fs/mount_support.h"
 #include "library/concurrency.h"
 #include "support/library_fixture.h"
 
@@ -50,8 +51,9 @@ TEST_P(CacheTreeTest, RenamedFileRefusesEveryChangeOfItsContent) {
     EXPECT_ERRNO(file.allocate({}, mode, 0, 2 * kBlockSize), EPERM);
   }
   std::array<std::byte, kBlockSize> page{};
-  EXPECT_OK(file.read_mapped_range({}, 0, page)) << "loads need it too";
-  EXPECT_ERRNO(file.save_mapped_stores({}, {0, get_bytes('C'), get_bytes('x')}), EPERM);
+  EXPECT_OK(MountSupport::read_mapped_range(file, {}, 0, page)) << "loads need it too";
+  EXPECT_ERRNO(MountSupport::save_mapped_stores(file, {}, {0, get_bytes('C'), get_bytes('x')}),
+               EPERM);
   for (const char* path : {"cache/object", "plain/link"}) {
     for (const int flags : {O_WRONLY, O_RDWR | O_CREAT, O_RDONLY | O_TRUNC}) {
       EXPECT_ERRNO(second_.open(path, flags), EPERM);

@@ -4,6 +4,7 @@
 #include <random>
 #include <thread>
 
+#include "fs/mount_support.h"
 #include "support/commands.h"
 #include "support/library_fixture.h"
 
@@ -57,8 +58,8 @@ class ReservedBlocksTest : public LibraryTest {
   static std::string read_mapped_content(File& file) {
     std::string content;
     std::string buffer(kMaxAtomicWriteSize, '\0');
-    while (const size_t size = REQUIRE(file.read_mapped_range(
-               {}, content.size(), std::as_writable_bytes(std::span(buffer))))) {
+    while (const size_t size = REQUIRE(MountSupport::read_mapped_range(
+               file, {}, content.size(), std::as_writable_bytes(std::span(buffer))))) {
       content.append(buffer, 0, size);
     }
     return content;
@@ -66,7 +67,8 @@ class ReservedBlocksTest : public LibraryTest {
 
   static void flush_dirty_pages(File& file, uint64_t offset, std::string_view original,
                                 std::string_view modified) {
-    REQUIRE(file.save_mapped_stores({}, {offset, view_bytes(original), view_bytes(modified)}));
+    REQUIRE(MountSupport::save_mapped_stores(file, {},
+                                             {offset, view_bytes(original), view_bytes(modified)}));
   }
 
   std::atomic<uint64_t> content_version_ = 0;
@@ -102,7 +104,8 @@ TEST_P(ReservedBlocksTest, ShrunkFileKeepsItsReservation) {
   write_shuffled_blocks([&](uint64_t offset) {
     // A new handle finds that earlier writes have used up some spare blocks.
     if (offset % (100 * kBlockSize) == 0) file_ = REQUIRE(first_.open("file", O_RDWR));
-    REQUIRE(file_->read_mapped_range({}, offset, std::as_writable_bytes(std::span(page))));
+    REQUIRE(MountSupport::read_mapped_range(*file_, {}, offset,
+                                            std::as_writable_bytes(std::span(page))));
     flush_dirty_pages(*file_, offset, page, std::string(kBlockSize, 'x'));
   });
   EXPECT_TRUE(REQUIRE(second_.read_file("file")) == std::string(kSize, 'x'));
@@ -259,7 +262,7 @@ TEST_P(ReservedBlocksTest, MappedStoresAreSavedRepeatedlyOnAFullPool) {
 }
 
 TEST_P(ReservedBlocksTest, MappedStoresKeepOtherWritesAndTheSize) {
-  file_->track_content_version(content_version_);
+  MountSupport::track_content_version(*file_, content_version_);
   ASSERT_OK(second_.write_file("file", "aXcd"));
   flush_dirty_pages(*file_, 0, "abcdef", "AbCdEF");
   EXPECT_EQ(REQUIRE(second_.read_file("file")), "AXCd");
@@ -272,11 +275,11 @@ TEST_P(ReservedBlocksTest, MappedStoresKeepOtherWritesAndTheSize) {
 
 TEST_P(ReservedBlocksTest, OneHostAtATimeHoldsTheMappingLock) {
   File other = REQUIRE(second_.open("file", O_RDWR));
-  ASSERT_OK(file_->claim_mapping({}));
-  EXPECT_ERRNO(other.claim_mapping({}), EBUSY);
+  ASSERT_OK(MountSupport::claim_mapping(*file_, {}));
+  EXPECT_ERRNO(MountSupport::claim_mapping(other, {}), EBUSY);
   EXPECT_OK(other.set_lock({}, {.type = LockType::kExclusive}, false));
   file_.reset();
-  EXPECT_OK(other.claim_mapping({}));
+  EXPECT_OK(MountSupport::claim_mapping(other, {}));
 }
 
 INSTANTIATE_FOR_BACKENDS(ReservedBlocksTest);

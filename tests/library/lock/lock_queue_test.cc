@@ -4,6 +4,7 @@
 #include <deque>
 #include <numeric>
 
+#include "fs/mount_support.h"
 #include "library/manual_clock_fixture.h"
 #include "support/lock_queue_entries.h"
 
@@ -122,7 +123,7 @@ TEST_P(LockQueueTest, PausedWaiterCostsOneTimeoutAndKeepsItsPosition) {
 }
 
 TEST_P(LockQueueTest, MappingWaiterCostsOneTimeoutThatDoublesAtEachReset) {
-  ASSERT_OK(first_file_->claim_mapping({}));
+  ASSERT_OK(MountSupport::claim_mapping(*first_file_, {}));
   LockQueue slow_queue(*second_file_);
   slow_queue.add_waiter(10, *second_file_, {.type = kExclusive, .owner = 10}, LockKind::kMapping);
   for (const int expected_count : {1, 2, 4}) {

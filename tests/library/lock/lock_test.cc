@@ -1,6 +1,7 @@
 // flock and fcntl locks between hosts.
 #include <future>
 
+#include "fs/mount_support.h"
 #include "library/concurrency.h"
 #include "library/manual_clock_fixture.h"
 
@@ -225,7 +226,7 @@ TEST_P(LockTest, LockThatIsConfirmedAfterAnExpiryIsNotBroken) {
   File contender = open_file(first_);
   ASSERT_OK(try_lock(resumed, make_lock(kExclusive)));
   expire_second_host();
-  ASSERT_TRUE(REQUIRE(resumed.has_intact_locks({})));
+  ASSERT_TRUE(REQUIRE(MountSupport::has_intact_locks(resumed, {})));
   EXPECT_ERRNO(try_lock(contender, make_lock(kExclusive)), EAGAIN);
 }
 
@@ -243,7 +244,7 @@ TEST_P(LockTest, PauseOfARequestDoesNotEndItsWaitForAClosingHandle) {
   std::optional<File> holder = open_file(first_);
   File contender = open_file(second_);
   ASSERT_OK(try_lock(*holder, make_lock(kExclusive)));
-  ASSERT_OK(holder->set_closing({}, true));
+  ASSERT_OK(MountSupport::set_closing(*holder, {}, true));
   int sleep_count = 0;
   environment_.set_sleep_hook([&] {
     if (++sleep_count == 1) environment_.advance_time(3s);
@@ -258,7 +259,7 @@ TEST_P(LockTest, EarlierHandleCannotChangeAProgramThatAnotherHostRuns) {
   std::optional<File> program = REQUIRE(second_.open("program", O_RDONLY));
   const std::array<std::byte, 1> data{};
   ASSERT_OK(writer.write({}, 0, data));
-  ASSERT_OK(program->mark_running({}));
+  ASSERT_OK(MountSupport::mark_running(*program, {}));
   EXPECT_ERRNO(writer.write({}, 0, data), ETXTBSY);
   EXPECT_ERRNO(writer.append({}, data), ETXTBSY);
   EXPECT_ERRNO(writer.set_attributes({}, {.size = 0}), ETXTBSY);
@@ -270,22 +271,26 @@ TEST_P(LockTest, EarlierHandleCannotChangeAProgramThatAnotherHostRuns) {
 
 TEST_P(LockTest, PausedWriterBlocksOnlyAProgramThatItIsWriting) {
   File writer = REQUIRE(second_->open_at({}, kRootInode, "program", O_RDWR | O_CREAT, 0755));
-  ASSERT_OK(writer.mark_writing({}));
+  ASSERT_OK(MountSupport::mark_writing(writer, {}));
   const auto start_program = [&] {
-    return REQUIRE(first_.open("program", O_RDONLY)).mark_running({});
+    File program = REQUIRE(first_.open("program", O_RDONLY));
+    return MountSupport::mark_running(program, {});
   };
   run_maintenance_for(3s, {first_});
   EXPECT_ERRNO(start_program(), ETXTBSY);
   // A running host removes the mark itself if that was the last close().
-  ASSERT_OK(writer.set_closing({}, true));
+  ASSERT_OK(MountSupport::set_closing(writer, {}, true));
   run_maintenance_for(3s, {first_, second_});
   EXPECT_ERRNO(start_program(), ETXTBSY);
   run_maintenance_for(2s, {first_});
   EXPECT_OK(start_program());
 
-  ASSERT_OK(writer.set_closing({}, false));
+  ASSERT_OK(MountSupport::set_closing(writer, {}, false));
   EXPECT_ERRNO(start_program(), ETXTBSY);
-  ASSERT_OK(REQUIRE(first_.open("program", O_WRONLY | O_TRUNC)).mark_writing({}));
+  {
+    File other_writer = REQUIRE(first_.open("program", O_WRONLY | O_TRUNC));
+    ASSERT_OK(MountSupport::mark_writing(other_writer, {}));
+  }
   EXPECT_OK(start_program());
   run_maintenance_for(1s, {first_, second_});
   EXPECT_ERRNO(start_program(), ETXTBSY);

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "fs/mount_support.h"
 #include "remote/fault_proxy.h"
 #include "remote/file_system_fixture.h"
 #include "remote/striped_servers.h"
@@ -244,7 +245,7 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
       wait_for_reconnection(host);
       timed_out_host_index_ = host->get_host_index();
       if (run_early_step) run_early_step();
-      EXPECT_OK(host->get_directory_rename_version({}));
+      EXPECT_OK(MountSupport::get_directory_rename_version(*host, {}));
       const DirectoryState state = read_state();
       EXPECT_THAT(state, AnyOf(result ? state_after_ : state_before_, state_after_));
       if (!result) states_after_timeouts_.insert(state);

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "fs/mount_support.h"
+
 namespace poolfs::simulation {
 namespace {
 
@@ -186,9 +188,10 @@ Result<void> Client::call_file(const Caller& caller, const Operation& operation,
   switch (operation.kind) {
     case kRead:
       outcome.bytes.assign(operation.payload.length, kFiller);
-      outcome.bytes.resize(TRY(operation.is_page_fault
-                                   ? file.read_mapped_range(caller, operation.offset, outcome.bytes)
-                                   : file.read(caller, operation.offset, outcome.bytes)));
+      outcome.bytes.resize(
+          TRY(operation.is_page_fault
+                  ? MountSupport::read_mapped_range(file, caller, operation.offset, outcome.bytes)
+                  : file.read(caller, operation.offset, outcome.bytes)));
       return {};
     case kWrite:
       outcome.written_size =

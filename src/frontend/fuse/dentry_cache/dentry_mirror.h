@@ -28,7 +28,7 @@ namespace poolfs::fuse {
 // node that all replies have given one name counts as pinned.
 class DentryMirror {
  public:
-  // A value of FileSystem::get_directory_rename_version().
+  // A value of MountSupport::get_directory_rename_version().
   using Version = std::optional<uint64_t>;
   using Clock = std::chrono::steady_clock;
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "frontend/caller/syscall_inspection.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -24,7 +25,7 @@ DentryMirror::Version DentryRevalidator::get_known_version() const {
 }
 
 Result<uint64_t> DentryRevalidator::load_version(const Caller& caller) {
-  const uint64_t version = TRY(file_system_.get_directory_rename_version(caller));
+  const uint64_t version = TRY(MountSupport::get_directory_rename_version(file_system_, caller));
   if (known_version_ != version) known_version_ = version;
   return version;
 }

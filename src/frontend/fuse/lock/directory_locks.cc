@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include "common/thread/interruptible_sleep.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -161,7 +162,7 @@ void DirectoryLocks::Directory::record_pool_lock(bool is_held) {
 
 // A handle can set no lock once one was broken, or its host was fenced.
 Result<void> DirectoryLocks::reopen_if_broken(Directory& directory, const Caller& caller) {
-  if (TRY(directory.file->has_intact_locks(caller))) return {};
+  if (TRY(MountSupport::has_intact_locks(*directory.file, caller))) return {};
   File file =
       TRY(file_system_.open(caller, directory.file->get_initial_attributes().inode, O_PATH));
   directory.close_file();
@@ -177,7 +178,7 @@ Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const C
                                   directory.node_id, directory.opener_thread_id, caller.stop_token);
   };
   for (int attempt_count = 0; attempt_count < kMaxOpenAttemptCount; ++attempt_count) {
-    const uint64_t version = TRY(file_system_.get_directory_rename_version(caller));
+    const uint64_t version = TRY(MountSupport::get_directory_rename_version(file_system_, caller));
     const Result<DirectoryPath> path = paths_.find_path(caller, directory.node_id);
     // A removed directory can still be a working directory, or open.
     if (!path && path.error().code == ENOENT && open_path({})) return {};
@@ -185,7 +186,7 @@ Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const C
     if (result || result.error().is_outage || result.error().code == ETIMEDOUT) return result;
     // With ENOTDIR, a file has replaced a directory of the path since find_path().
     if (result.error().code != ESTALE && result.error().code != ENOTDIR &&
-        TRY(file_system_.get_directory_rename_version(caller)) == version) {
+        TRY(MountSupport::get_directory_rename_version(file_system_, caller)) == version) {
       return result;
     }
   }
@@ -288,8 +289,8 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
   // An outage or a pause before or during this poll may have outlasted the lease.
   if (const Clock::time_point check_time = Clock::now();
       directory.is_lease_unconfirmed.exchange(false) ||
-      check_time >= start_time + file_system_.get_lease() / 2) {
-    if (!file_system_.confirm_lease(caller).value_or(false)) {
+      check_time >= start_time + MountSupport::get_lease(file_system_) / 2) {
+    if (!MountSupport::confirm_lease(file_system_, caller).value_or(false)) {
       directory.is_lease_unconfirmed = true;
       return {};
     }
@@ -342,7 +343,7 @@ void DirectoryLocks::take_outage_lock(Directory& directory, const std::stop_toke
 
 void DirectoryLocks::run_outage_locking(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-outage");
-  const auto max_age = file_system_.get_lease() / 2;
+  const auto max_age = MountSupport::get_lease(file_system_) / 2;
   while (sleep_unless_stopped(kHoldTime, stop_token)) {
     for (const auto& directory : copy_directories()) {
       if (Clock::now() < directory->confirmation_time.load() + max_age) continue;

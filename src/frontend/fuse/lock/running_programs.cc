@@ -4,6 +4,7 @@
 
 #include "common/file_mode.h"
 #include "common/thread/abortable_wait.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -11,9 +12,9 @@ namespace {
 // A handle with a lock fails after its host was fenced, so the program's own one takes none.
 Result<std::shared_ptr<File>> create_mark(FileSystem& file_system, InodeNumber inode,
                                           const Caller& caller,
-                                          Result<void> (File::*set_mark)(const Caller&)) {
+                                          Result<void> (*set_mark)(File&, const Caller&)) {
   Result<File> handle = file_system.open(caller, inode, O_PATH);
-  const Result<void> result = handle.and_then([&](File& file) { return (file.*set_mark)(caller); });
+  const Result<void> result = handle.and_then([&](File& file) { return set_mark(file, caller); });
   if (result) return std::make_shared<File>(std::move(*handle));
   if (result.error().code != ETXTBSY && !result.error().is_outage) return nullptr;
   return tl::make_unexpected(result.error());
@@ -27,8 +28,8 @@ Result<std::shared_ptr<File>> mark_running(FileSystem& file_system, FileNode& fi
   std::shared_ptr<File> mark = file.execution_mark.lock();
   lock.unlock();
   // This fails for a mark from before the host was fenced.
-  if (mark && mark->mark_running(caller)) return mark;
-  mark = TRY(create_mark(file_system, file.inode, caller, &File::mark_running));
+  if (mark && MountSupport::mark_running(*mark, caller)) return mark;
+  mark = TRY(create_mark(file_system, file.inode, caller, &MountSupport::mark_running));
   lock.lock();
   file.execution_mark = mark;
   return mark;
@@ -61,10 +62,10 @@ Result<void> WriterMark::activate_mark(const Caller& caller) {
     if (!is_closed_.exchange(false)) return {};
     const auto lock = TRY(lock_unless_aborted(announcement_mutex_));
     // After an error, the mark still holds for as long as this host sends heartbeats.
-    std::ignore = mark->set_closing(caller, false);
+    std::ignore = MountSupport::set_closing(*mark, caller, false);
     return {};
   }
-  auto mark = TRY(create_mark(file_system_, inode_, caller, &File::mark_writing));
+  auto mark = TRY(create_mark(file_system_, inode_, caller, &MountSupport::mark_writing));
   // If the pool has no space for the mark, the next change tries again.
   const std::scoped_lock lock(mutex_);
   if (!mark_) mark_ = std::move(mark);
@@ -78,7 +79,7 @@ bool WriterMark::record_close() {
 
 Result<void> WriterMark::announce_close(const Caller& caller) {
   const auto lock = TRY(lock_unless_aborted(announcement_mutex_));
-  return is_closed_ ? copy_mark()->set_closing(caller, true) : Result<void>();
+  return is_closed_ ? MountSupport::set_closing(*copy_mark(), caller, true) : Result<void>();
 }
 
 Result<void> WriterMark::record_publication(const Caller& caller) {

@@ -6,6 +6,7 @@
 #include "common/exponential_backoff.h"
 #include "common/thread/thread_group.h"
 #include "frontend/caller/syscall_inspection.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -290,7 +291,7 @@ Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
   const auto files = list_paged_files();
   std::vector<ContentState> states(files->size());
   std::ranges::transform(*files, states.begin(), &FileNode::copy_content_state);
-  TRY(file_system_.update_content_states({}, states));
+  TRY(MountSupport::update_content_states(file_system_, {}, states));
   for (size_t index = 0; index < files->size(); ++index) {
     const auto& file = (*files)[index];
     if (file->record_content_state(states[index])) continue;

@@ -13,6 +13,7 @@
 
 #include "common/bits.h"
 #include "frontend/fuse/page_cache/file_cache.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -85,20 +86,20 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
   // The file has become immutable. Loads still work, and a write-back fails.
   if (!writer && writer.error().code == EPERM) return false;
   if (!writer) return tl::make_unexpected(writer.error());
-  Result<void> claim = writer->claim_mapping(caller);
+  Result<void> claim = MountSupport::claim_mapping(*writer, caller);
   if (!claim && claim.error().code == EBUSY && may_wait(range)) {
     const WaitingRead waiting_read(*this, file, range);
     file.forget_absent_pages(range);
     file.is_mapping_lock_changing = true;
     file.is_awaiting_mapping_lock = !file.mapping;
-    claim = run_unlocked(lock, [&] { return writer->claim_mapping(caller, true); });
+    claim = run_unlocked(lock, [&] { return MountSupport::claim_mapping(*writer, caller, true); });
     file.is_awaiting_mapping_lock = false;
     file.is_mapping_lock_changing = false;
   }
   TRY(claim);
   if (file.read_write_handle_count == 0) return false;
   TRY(reset_content_version(file, caller));
-  writer->track_content_version(file.content_version);
+  MountSupport::track_content_version(*writer, file.content_version);
   if (file.mapping) {
     // Another host may have had its own pages since the mapping lock was lost, so all of these go.
     file.mapping->replace_file(std::move(*writer));
@@ -119,7 +120,7 @@ Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
   if (files.empty()) return {};
   std::vector<ContentState> states(files.size());
   std::ranges::transform(files, states.begin(), &FileNode::copy_content_state);
-  TRY(file_system_.update_content_states({.stop_token = prepare_wait()}, states));
+  TRY(MountSupport::update_content_states(file_system_, {.stop_token = prepare_wait()}, states));
   for (size_t index = 0; index < files.size(); ++index) {
     FileNode& file = *files[index];
     file.record_content_state(states[index]);

@@ -10,6 +10,7 @@
 #include "frontend/fuse/loopback/page_invalidator.h"
 #include "frontend/fuse/page_cache/cached_size.h"
 #include "frontend/fuse/page_cache/writable_mapping.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 

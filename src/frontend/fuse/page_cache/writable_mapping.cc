@@ -9,6 +9,7 @@
 
 #include "common/bits.h"
 #include "common/result.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -129,9 +130,9 @@ WritableMapping::~WritableMapping() {
 Result<size_t> WritableMapping::read_pages(const Caller& caller, uint64_t offset,
                                            std::span<std::byte> buffer, uint64_t visible_size,
                                            const File* lock_holder) {
-  file_.set_no_access_time(false);
-  const auto content =
-      buffer.first(TRY(file_.read_mapped_range(caller, offset, buffer, lock_holder)));
+  MountSupport::set_no_access_time(file_, false);
+  const auto content = buffer.first(
+      TRY(MountSupport::read_mapped_range(file_, caller, offset, buffer, lock_holder)));
   forget_pages({offset, buffer.size()});
   const uint64_t update_index = ++update_count_;
   for (size_t start = 0; start < buffer.size(); start += kBlockSize) {
@@ -151,7 +152,7 @@ Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offse
                                             std::span<const std::byte> data,
                                             std::span<std::byte> original) {
   std::vector<std::byte> content(round_up(data.size(), kBlockSize));
-  file_.set_no_access_time(true);
+  MountSupport::set_no_access_time(file_, true);
   const size_t size = TRY(file_.read(caller, offset, content));
   // This must follow the read, because a local change can begin and commit during it.
   mark_local_changes();
@@ -198,7 +199,7 @@ Result<bool> WritableMapping::save_pages(const Caller& caller, uint64_t offset,
   std::vector<std::byte> original(data.size());
   const bool is_complete = TRY(find_original(caller, offset, data, original));
   const MappedStores stores{offset, original, data};
-  const Result<void> result = file_.save_mapped_stores(caller, stores, lock_holders);
+  const Result<void> result = MountSupport::save_mapped_stores(file_, caller, stores, lock_holders);
   // On a full pool, EINTR can follow the commit of a part.
   if (!result && is_retriable(result.error())) record_attempt(stores);
   TRY(result);
@@ -301,7 +302,7 @@ void WritableMapping::discard_retained_pages(const Error& error) {
 }
 
 Result<bool> WritableMapping::has_lost_mapping_lock(const Caller& caller) {
-  return !TRY(file_.has_intact_locks(caller));
+  return !TRY(MountSupport::has_intact_locks(file_, caller));
 }
 
 void WritableMapping::replace_file(File file) {
@@ -361,11 +362,12 @@ Result<std::vector<ByteRange>> WritableMapping::find_outdated_ranges(const Calle
   for (const auto& [offset, page] : pages_) {
     if (!page.is_invalidated) append_page(cached_ranges, offset);
   }
-  file_.set_no_access_time(true);
+  MountSupport::set_no_access_time(file_, true);
   std::vector<ByteRange> outdated_ranges;
   for (const ByteRange range : cached_ranges) {
     std::vector<std::byte> content(range.size);
-    const Result<size_t> size = file_.read_mapped_range(caller, range.offset, content);
+    const Result<size_t> size =
+        MountSupport::read_mapped_range(file_, caller, range.offset, content);
     if (!size && is_retriable(size.error())) {
       return tl::make_unexpected(size.error());
     }

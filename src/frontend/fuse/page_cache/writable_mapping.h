@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "fs/mount_support.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs::fuse {
@@ -77,7 +78,9 @@ class WritableMapping {
   std::optional<Loss> take_loss() { return std::exchange(loss_, std::nullopt); }
   // True if another host has broken the mapping lock, or this host has been fenced.
   Result<bool> has_lost_mapping_lock(const Caller& caller);
-  Result<bool> is_requested(const Caller& caller) { return file_.is_mapping_requested(caller); }
+  Result<bool> is_requested(const Caller& caller) {
+    return MountSupport::is_mapping_requested(file_, caller);
+  }
   // Discards every page. `file` has taken the mapping lock again.
   void replace_file(File file);
   // Counts the calls of read_pages() and write_pages() on all mappings.

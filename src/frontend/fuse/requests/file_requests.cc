@@ -6,6 +6,7 @@
 #include "frontend/fuse/lock/running_programs.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/requests/reply_encoding.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -145,7 +146,7 @@ Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<Fi
       return make_error(EPERM);
     }
     handle->synced_error_count = node->reported_error_count.load();
-    handle->file.track_content_version(node->content_version);
+    MountSupport::track_content_version(handle->file, node->content_version);
     if ((flags & O_TRUNC) != 0) {
       std::ignore = file_cache_.take_lost_store_error(node->inode);
       const bool is_write_possible = node->handle_count > 1;
@@ -166,7 +167,7 @@ Reply PoolHandler::read_file(const RequestContext& context) {
                                        {arguments.offset, arguments.size},
                                        context.request.prepare_wait);
   }
-  handle.file.set_no_access_time((arguments.flags & O_NOATIME) != 0);
+  MountSupport::set_no_access_time(handle.file, (arguments.flags & O_NOATIME) != 0);
   // Only a read into the page cache lacks a lock owner.
   if ((arguments.read_flags & FUSE_READ_LOCKOWNER) != 0) {
     const auto read_range = [&](uint64_t offset, std::span<std::byte> output) {

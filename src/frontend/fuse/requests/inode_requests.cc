@@ -5,6 +5,7 @@
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/protocol/notification.h"
 #include "frontend/fuse/requests/reply_encoding.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -55,7 +56,7 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
   }
   if (!file) {
     const DirectoryState state =
-        TRY(file_system_.get_directory_state(context.caller, context.node.inode));
+        TRY(MountSupport::get_directory_state(file_system_, context.caller, context.node.inode));
     if (should_reuse_pins)
       directories_.store_pinned_attributes(node_id, state.attributes, context.start_time);
     TRY(repair_path(context, state.rename_version));

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include "frontend/fuse/pool_handler.h"
+#include "fs/mount_support.h"
 #include "poolfs/abort_scope.h"
 
 namespace poolfs::fuse {
@@ -132,7 +133,7 @@ Reply PoolHandler::finish_locking(uint64_t handle_id, const FileLock& lock,
 
 Result<void> PoolHandler::mark_locks_closing(Handle& handle, const Caller& caller) {
   const auto lock = TRY(lock_unless_aborted(handle.closing_mutex));
-  Result<void> result = handle.file.set_closing(caller, true);
+  Result<void> result = MountSupport::set_closing(handle.file, caller, true);
   handle.closing_tick_count = kClosingTickCount;
   lock_waiters_.wake_waiters(handle.file.get_initial_attributes().inode);
   return result;
@@ -144,7 +145,7 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
   const auto arguments = context.request.take_arguments<fuse_flush_in>();
   Handle& handle = HandleTable::get_handle(arguments.fh);
   // Every exec() closes inherited descriptors, which must not wait for a server. RELEASE saves too.
-  if (!is_remote_) handle.file.save_access_times(context.caller);
+  if (!is_remote_) MountSupport::save_access_times(handle.file, context.caller);
   // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
   const Caller caller{.uid = context.caller.uid, .gid = context.caller.gid};
   const bool has_record_locks = lock_owners_.remove_owner(context.node.inode, arguments.lock_owner);

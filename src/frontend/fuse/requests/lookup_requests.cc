@@ -13,6 +13,7 @@
 #include "frontend/fuse/protocol/notification.h"
 #include "frontend/fuse/requests/protections.h"
 #include "frontend/fuse/requests/reply_encoding.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -390,9 +391,9 @@ bool PoolHandler::is_anonymous_source_moved(const RequestContext& context, const
 // Separate lookups would find both names of a file that another host renames back and forth.
 bool PoolHandler::is_other_link(const RequestContext& context, const BindingKey& key,
                                 const FoundName& name) {
-  return file_system_
-      .is_same_inode({.stop_token = context.caller.stop_token}, context.node.inode, key.name,
-                     nodes_.get_info(name.parent_id).inode, name.name)
+  return MountSupport::is_same_inode(file_system_, {.stop_token = context.caller.stop_token},
+                                     context.node.inode, key.name,
+                                     nodes_.get_info(name.parent_id).inode, name.name)
       .value_or(false);
 }
 

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "common/os/mount_info.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 
@@ -14,7 +15,7 @@ void RemountMonitor::apply_mount_mode() {
   std::ifstream lines(kMountInfoPath);
   for (std::string line; std::getline(lines, line);) {
     if (const MountInfo mount(line); mount.device == device_number_) {
-      return file_system_.set_read_only(mount.is_superblock_read_only);
+      return MountSupport::set_read_only(file_system_, mount.is_superblock_read_only);
     }
   }
 }

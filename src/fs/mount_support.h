@@ -1,0 +1,92 @@
+#pragma once
+
+#include <atomic>
+
+#include "poolfs/file_system.h"
+
+namespace poolfs {
+
+struct DirectoryState {
+  Attributes attributes;
+  uint64_t rename_version = 0;  // See MountSupport::get_directory_rename_version().
+};
+
+struct ContentState {
+  InodeNumber inode{};
+  std::optional<uint64_t> content_version{};  // Empty if the inode could not be loaded.
+  uint64_t size = 0;
+  // The word that every change of the inode writes, and its transaction ID.
+  uint64_t word_address = 0;
+  uint64_t word_transaction_id = 0;
+};
+
+// The operations of FileSystem and File that only the FUSE front end needs.
+class MountSupport {
+ public:
+  // True if both names lead to one inode at one instant. Fails with ENOENT if one does not exist.
+  static Result<bool> is_same_inode(FileSystem& file_system, const Caller& caller,
+                                    InodeNumber first_parent, std::string_view first_name,
+                                    InodeNumber second_parent, std::string_view second_name);
+  // Each element has only its `inode`, or is an earlier result. Thousands of unchanged files share
+  // one round trip.
+  static Result<void> update_content_states(FileSystem& file_system, const Caller& caller,
+                                            std::span<ContentState> states);
+  // Returns a value that changes whenever any directory is renamed.
+  static Result<uint64_t> get_directory_rename_version(FileSystem& file_system,
+                                                       const Caller& caller);
+  // Returns the attributes of `directory` and the rename version, in the round trips of
+  // FileSystem::get_attributes().
+  static Result<DirectoryState> get_directory_state(FileSystem& file_system, const Caller& caller,
+                                                    InodeNumber directory);
+  // The time without a heartbeat after which a host expires, and others can break its locks.
+  static std::chrono::milliseconds get_lease(const FileSystem& file_system);
+  // After an outage, another host may be about to expire this one. True if none can for half a
+  // lease. False until the next heartbeat otherwise.
+  static Result<bool> confirm_lease(FileSystem& file_system, const Caller& caller);
+  // Changes FileSystemOptions::is_read_only for later calls.
+  static void set_read_only(FileSystem& file_system, bool is_read_only);
+
+  // From now on, a write, allocation or attribute change through this handle advances `version`
+  // if it is the only change since that version. An append at an unknown offset does not.
+  static void track_content_version(File& file, std::atomic<uint64_t>& version);
+  // Sets or clears O_NOATIME for later reads, as fcntl(2) can.
+  static void set_no_access_time(File& file, bool is_set);
+  // Makes the times of this host's opens and reads visible to other hosts. Closing does the same,
+  // and so does the maintenance, half a second after the access.
+  static void save_access_times(File& file, const Caller& caller);
+
+  // Returns false if reads and writes fail because a lock of this handle has been broken.
+  static Result<bool> has_intact_locks(File& file, const Caller& caller);
+  // For a caller that learns of the last close late: while this is set, a request that conflicts
+  // with a lock of this handle waits up to 2 s for the handle to close before it reports that.
+  static Result<void> set_closing(File& file, const Caller& caller, bool is_closing);
+
+  // Until the handle closes, other hosts get ETXTBSY from opening the file for writing and from
+  // truncating it without a handle. While it has an execute bit, the same holds for a write,
+  // allocation or truncation through an earlier handle.
+  static Result<void> mark_running(File& file, const Caller& caller);
+  // Until the handle closes, mark_running() of other hosts fails with ETXTBSY, and vice versa.
+  // After set_closing() or another host's mark_writing(), a host whose heartbeat has stopped for
+  // 1.5 s no longer keeps the program from starting.
+  static Result<void> mark_writing(File& file, const Caller& caller);
+
+  // Takes the lock of a writable memory mapping until the handle closes. With `should_wait` it
+  // requests the lock from its holder, and waits behind earlier waiters; without, either gives
+  // EBUSY.
+  static Result<void> claim_mapping(File& file, const Caller& caller, bool should_wait = false);
+  // True if this handle has the mapping lock, and another has requested it. The request changes the
+  // file's content version.
+  static Result<bool> is_mapping_requested(File& file, const Caller& caller);
+  // Reads up to kMaxAtomicWriteSize bytes, and reserves their blocks without setting the mtime.
+  // Also fails with EIO if a lock of `lock_holder`, another handle of the file, has been broken.
+  static Result<size_t> read_mapped_range(File& file, const Caller& caller, uint64_t offset,
+                                          std::span<std::byte> buffer,
+                                          const File* lock_holder = nullptr);
+  // Writes the bytes that the stores have changed, and no others. Never changes the size. Commits
+  // only while the locks of `lock_holders`, other handles of the file, are intact.
+  static Result<void> save_mapped_stores(File& file, const Caller& caller,
+                                         const MappedStores& stores,
+                                         std::span<const std::shared_ptr<File>> lock_holders = {});
+};
+
+}  // namespace poolfs
