@@ -21,6 +21,10 @@
 a LOOKUP does not say whether it is a revalidation, nor when the kernel queued it.
 Callers outside the daemon's PID namespace have no pending replies, and the wait for a reply ends after 250 polls.
 
-**Test.** `tests/regressions/mount/concurrent_directory_renames_give_estale.py`, an expected failure that usually misses its race, and `CallerStateTest`. `tests/history/checker.py` still excuses this error by the name of this page.
+**Test.** `tests/regressions/mount/concurrent_directory_renames_give_estale.py`, an expected failure that usually misses its race, and `CallerStateTest`.
+
+**The checker.** `tests/history/checker.py` first excused three such errors in each history, whatever else had happened, so an ESTALE of the daemon's own making would have passed.
+It now also requires a successful rename among the same names that overlaps the call, and that one of the two crosses directories: `__d_unalias` refuses only a change of the parent.
+`falsify.py` gives ESTALE to a rename without a concurrent move, to a rename of regular files, and to an `rmdir` beside a move. The checker reports 10 of 10 for each. The earlier rule excused the first.
 
 **Cost.** One more lock of `DentryMirror` for each lookup of a directory and for the request after it. A move can wait for a thread that has just looked the directory up: 2 ms of its CPU time, and at most about 250 ms.

@@ -446,6 +446,34 @@ def partition_calls(calls, events, config):
     return objects
 
 
+def is_rename_across_directories(call):
+    if call.operation != "rename":
+        return call.operation == "move"
+    paths = get_group_paths(call.target)
+    return len({os.path.dirname(paths[index]) for index in call.arguments[:2]}) == 2
+
+
+def may_be_refused_move(call, calls):
+    """True if the kernel may have refused twice to move a directory's entry for a rename. That
+    needs a concurrent move among the same names, and one of the two renames must cross directories.
+    See journal/bug-concurrent-directory-renames-give-estale.md.
+    """
+    return (
+        call.via != "http"
+        and call.target.startswith(("nest", "dirs", "swap", "mixed"))
+        and call.operation in ("move", "rename", "put")
+        and any(
+            other.target == call.target
+            and other.operation in ("move", "rename")
+            and not other.error
+            and other.start <= call.end
+            and other.end >= call.start
+            and (is_rename_across_directories(other) or is_rename_across_directories(call))
+            for other in calls
+        )
+    )
+
+
 def check_results(calls, events, config):
     faults = [
         event
@@ -669,19 +697,7 @@ def check_results(calls, events, config):
             and operation in ("write", "private_store", "slot_store", "swap")
         ):
             continue
-        # The open bug journal/bug-concurrent-directory-renames-give-estale.md, a rare race.
-        if (
-            error == "ESTALE"
-            and call.via != "http"
-            and stale_rename_count < 3
-            and (
-                (
-                    operation in ("move", "rename")
-                    and call.target.startswith(("nest", "dirs", "swap"))
-                )
-                or (operation in ("put", "rename") and call.target.startswith("mixed"))
-            )
-        ):
+        if error == "ESTALE" and stale_rename_count < 3 and may_be_refused_move(call, calls):
             stale_rename_count += 1
             continue
         if error == "ENOSPC":

@@ -309,6 +309,26 @@ def fail_without_fault(record):
         yield None, {call: copy_call(call, error="EIO", result=None)}
 
 
+def fail_rename_without_concurrent_move(record):
+    for call in select_calls_without_fault(record, ("dirs", "swap", "mixed"), "rename"):
+        if record.is_isolated(call.target, call):
+            yield None, {call: copy_call(call, error="ESTALE")}
+
+
+def fail_file_rename_beside_rename(record):
+    """The kernel never refuses to move the entry of a regular file."""
+    for call in select_calls_without_fault(record, "cross", "rename"):
+        yield None, {call: [call, copy_call(call, client=0, error="ESTALE")]}
+
+
+def fail_removal_beside_move(record):
+    for call in select_calls_without_fault(record, "mixed", "rename"):
+        removal = copy_call(
+            call, client=0, operation="rmdir", arguments=call.arguments[:1], error="ESTALE"
+        )
+        yield None, {call: [call, removal]}
+
+
 def stall_without_fault(record):
     for call in select_calls_without_fault(record):
         yield None, {call: copy_call(call, end=call.end + 5)}
@@ -330,6 +350,9 @@ ALTERATIONS = [
     let_second_exclusive_create_win,
     apply_refused_change,
     fail_without_fault,
+    fail_rename_without_concurrent_move,
+    fail_file_rename_beside_rename,
+    fail_removal_beside_move,
     stall_without_fault,
     overlap_lock_holders,
     lose_private_byte,
