@@ -53,7 +53,6 @@ void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
     retry_inode_references_.advance_tick(
         [this](uint32_t thread_id) { return threads_.has_stalled_request(thread_id); });
     threads_.advance_tick();
-    recent_renames_.advance_tick();
     mapped_reads_.advance_tick();
     remount_monitor_.apply_mount_mode();
     drop_idle_nodes(busy_node_count);

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "frontend/fuse/dentry_cache/lookup_shortcuts.h"
-#include "frontend/fuse/dentry_cache/recent_renames.h"
+#include "frontend/fuse/dentry_cache/mount_monitor.h"
 #include "frontend/fuse/lock/closing_tasks.h"
 #include "frontend/fuse/lock/confirmed_locks.h"
 #include "frontend/fuse/lock/directory_locks.h"
@@ -108,12 +108,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   bool is_other_link(const RequestContext& context, const BindingKey& key, const FoundName& name);
   bool is_name_gone(const RequestContext& context, const FoundName& name);
   Result<void> probe_parent_lock(const RequestContext& context);
-  bool probe_name(const RequestContext& context, const BindingKey& key,
-                  std::chrono::milliseconds min_duration);
-  bool would_detach_mounts(const RequestContext& context, const BindingKey& key);
-  uint64_t find_renamed_mount_ancestor(const RequestContext& context, const BindingKey& key,
-                                       const Attributes& child);
-  bool has_mount_in_renamed_directory(const RequestContext& context, const BindingKey& source);
+  bool probe_name(const RequestContext& context, const BindingKey& key);
   bool is_in_subtree(const RequestContext& context, uint64_t node_id, InodeNumber directory);
   uint64_t find_refused_node(const RequestContext& context, const BindingKey& key,
                              InodeNumber directory);
@@ -227,7 +222,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   const bool is_remote_;
   NodeTable nodes_;
   DentryMirror directories_{nodes_};
-  RecentRenames recent_renames_;
+  MountMonitor mount_monitor_{directories_, mount_.get_device_number()};
   ThreadTable threads_;
   AnonymousLookups anonymous_lookups_;
   LookupShortcuts shortcuts_;

@@ -445,25 +445,21 @@ Result<void> LoopbackClient::probe_directory_lock(const DirectoryPath& path, uin
   // The kernel would make a second lookup of one name wait for the first.
   const std::string name =
       fmt::format("{}-{}", make_node_name(node_id), thread->thread.get_thread_id());
-  return run_probe(*thread, path, name, {}, stop_token);
+  return run_probe(*thread, path, name, stop_token);
 }
 
 bool LoopbackClient::probe_name(const DirectoryPath& path, const std::string& name,
-                                std::chrono::milliseconds min_duration,
                                 const std::stop_token& stop_token) {
   NodeThread* thread = take_node_thread();
   if (thread == nullptr) return false;
-  const Result<void> result = run_probe(*thread, path, name, min_duration, stop_token);
+  const Result<void> result = run_probe(*thread, path, name, stop_token);
   return result || result.error().code == ESTALE;
 }
 
 Result<void> LoopbackClient::run_probe(NodeThread& thread, const DirectoryPath& path,
-                                       const std::string& name,
-                                       std::chrono::milliseconds min_duration,
-                                       const std::stop_token& stop_token) {
+                                       const std::string& name, const std::stop_token& stop_token) {
   constexpr std::chrono::microseconds kPollInterval{500};
   constexpr int kMaxSleepingPollCount = 4;
-  const auto min_end_time = std::chrono::steady_clock::now() + min_duration;
   const uint32_t thread_id = thread.thread.get_thread_id();
   auto result = start_task(thread.thread, [state = thread.state, path, name] {
     Result<void> outcome =
@@ -477,8 +473,7 @@ Result<void> LoopbackClient::run_probe(NodeThread& thread, const DirectoryPath& 
   DeadlockTimer timer = start_timer(stop_token);
   for (int poll_count = 0; result.wait_for(kPollInterval) != std::future_status::ready;) {
     poll_count = is_thread_sleeping_uninterruptibly(thread_id) ? poll_count + 1 : 0;
-    if (poll_count >= kMaxSleepingPollCount && std::chrono::steady_clock::now() >= min_end_time)
-      return make_error(EWOULDBLOCK);
+    if (poll_count >= kMaxSleepingPollCount) return make_error(EWOULDBLOCK);
     TRY(timer.check_expiry());
   }
   return result.get();

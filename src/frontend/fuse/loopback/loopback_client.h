@@ -129,9 +129,9 @@ class LoopbackClient {
   Result<void> probe_directory_lock(const DirectoryPath& path, uint64_t node_id,
                                     const std::stop_token& stop_token);
   // Returns true once a lookup of `name` in the directory at `path` has ended. Returns false if it
-  // sleeps on a lock after `min_duration`, and it then goes on.
+  // sleeps on a lock, and it then goes on.
   bool probe_name(const DirectoryPath& path, const std::string& name,
-                  std::chrono::milliseconds min_duration, const std::stop_token& stop_token);
+                  const std::stop_token& stop_token);
 
   // Has the kernel look up each name, which moves its directory entries to where they are now.
   Result<void> resolve_path(const DirectoryPath& path, const std::stop_token& stop_token);
@@ -235,7 +235,7 @@ class LoopbackClient {
                                uint64_t node_id, uint32_t thread_id) const;
   // Succeeds if the lookup of `name` gives ENOENT. Releases `thread`.
   Result<void> run_probe(NodeThread& thread, const DirectoryPath& path, const std::string& name,
-                         std::chrono::milliseconds min_duration, const std::stop_token& stop_token);
+                         const std::stop_token& stop_token);
   // Returns null if all threads are busy, and no other can be created.
   NodeThread* take_node_thread();
   Result<std::unique_ptr<NodeDirectory>> wait_for_node_thread(DeadlockTimer& timer);

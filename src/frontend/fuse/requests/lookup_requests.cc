@@ -3,10 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "common/sticky_directory.h"
-#include "frontend/caller/submounts.h"
 #include "frontend/caller/syscall_inspection.h"
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/pool_handler.h"
@@ -40,30 +38,6 @@ fuse_entry_out encode_stale_entry(uint64_t alias_id, Attributes child) {
   return encode_entry(alias_id, child);
 }
 
-// True if `path` from the root can lead through one of `entries`. Each ancestor may have any of the
-// names that `collect_names` returns for its node.
-bool is_path_through_entry(std::string_view path, const std::vector<FoundName>& entries,
-                           const std::function<std::vector<FoundName>(uint64_t)>& collect_names) {
-  // The nodes that must have the preceding component as their name.
-  std::set<uint64_t> node_ids;
-  while (!path.empty()) {
-    const size_t slash_index = path.rfind('/');
-    const std::string_view component = path.substr(slash_index + 1);
-    path = path.substr(0, slash_index == std::string_view::npos ? 0 : slash_index);
-    if (component.empty()) continue;
-    std::set<uint64_t> parent_ids;
-    const auto add_parents = [&](const std::vector<FoundName>& names) {
-      for (const FoundName& name : names) {
-        if (name.name == component) parent_ids.insert(name.parent_id);
-      }
-    };
-    add_parents(entries);
-    for (const uint64_t node_id : node_ids) add_parents(collect_names(node_id));
-    node_ids = std::move(parent_ids);
-  }
-  return node_ids.contains(FUSE_ROOT_ID);
-}
-
 }  // namespace
 
 Reply PoolHandler::look_up_name(const RequestContext& context) {
@@ -84,18 +58,10 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   std::optional<Attributes> parent;
   DentryMirror::Clock::time_point load_time = context.start_time;
   const Result<Attributes> child = find_child_in_order(context, key, parent, load_time);
-  // At EINTR the kernel keeps its entry, and a repeated call no longer finds that under `key`.
-  if (!child && child.error().code == ENOENT && would_detach_mounts(context, key))
-    return make_error(EINTR);
   if (!child) return reply_to_failed_lookup(context, key, child.error());
   TRY(shortcuts_.check_found_child(thread_id, key, *child));
   const bool is_cacheable = TRY(is_name_cacheable(context, *child, parent));
   const bool is_anonymous = uses_anonymous_lookups(thread_id, *child);
-  if (const uint64_t node_id =
-          is_anonymous ? find_renamed_mount_ancestor(context, key, *child) : 0) {
-    add_lookup(context, node_id, *child);
-    return context.request.write_reply(encode_entry(node_id, *child));
-  }
   const bool has_sticky_check =
       is_anonymous && !has_kernel_permissions_ && (S_ISREG(child->mode) || S_ISLNK(child->mode));
   std::optional<int> sticky_level;
@@ -296,64 +262,6 @@ Result<void> PoolHandler::verify_directory_names(RequestContext& context) {
   return result;
 }
 
-// True if the LOOKUP revalidates an entry that this host has renamed from `key`, and ENOENT would
-// make the kernel detach a mount at or below that entry.
-bool PoolHandler::would_detach_mounts(const RequestContext& context, const BindingKey& key) {
-  const fuse_in_header& header = context.request.header;
-  const auto record_lookup = [&] {
-    return recent_renames_.record_lookup(key, context.start_time, header);
-  };
-  auto state = record_lookup();
-  if (!state) return false;
-  context.request.prepare_wait();
-  // To the LoopbackClient, EINTR is the same as ENOENT.
-  const std::optional<bool> is_revalidation =
-      state->overlaps_change || is_own_request(context) ? true : is_thread_revalidating(header.pid);
-  if (is_revalidation == false || !has_mount_in_renamed_directory(context, key)) return false;
-  if (is_revalidation) return true;
-  // Only a revalidation lets a second lookup of its name start. Unless the two are microseconds
-  // apart, the revalidation is the earlier one: it has found the entry before the kernel moved it.
-  // The rename's caller holds the directory's lock until it is scheduled again.
-  probe_name(context, key, std::chrono::milliseconds(20));
-  state = record_lookup();
-  return state && (state->overlaps_change || state->has_later_lookup);
-}
-
-// Returns the node of `child` if the LOOKUP overlaps its rename from `key`, and it has a mount at
-// or below it. That LOOKUP is a revalidation. As a move or a rename's source, it would cause an
-// alias, which detaches the mount too.
-uint64_t PoolHandler::find_renamed_mount_ancestor(const RequestContext& context,
-                                                  const BindingKey& key, const Attributes& child) {
-  const auto state = recent_renames_.record_lookup(key, context.start_time, context.request.header);
-  if (!state || !state->overlaps_rename || nodes_.get_info(state->node_id).inode != child.inode)
-    return 0;
-  return has_mount_in_renamed_directory(context, key) ? state->node_id : 0;
-}
-
-bool PoolHandler::has_mount_in_renamed_directory(const RequestContext& context,
-                                                 const BindingKey& source) {
-  if (const auto has_mount = recent_renames_.get_mount_presence(source)) return *has_mount;
-  context.request.prepare_wait();
-  const std::vector<Submount> submounts =
-      list_submounts(mount_.get_device_number(), LoopbackClient::read_node_id);
-  // The kernel may have had the entry under any of these names.
-  const std::vector<FoundName> names = recent_renames_.collect_names(source);
-  const auto collect_names = [&](uint64_t node_id) {
-    std::vector<FoundName> node_names = recent_renames_.collect_node_names(node_id);
-    if (const auto chain = directories_.copy_chain(node_id); !chain.empty())
-      node_names.push_back({chain.front().parent_id, chain.front().name});
-    return node_names;
-  };
-  const bool has_mount = std::ranges::any_of(submounts, [&](const Submount& submount) {
-    std::string path = submount.path;
-    for (const DentryMirror::Link& link : directories_.copy_chain(submount.start_node_id))
-      path.insert(0, "/" + link.name);
-    return is_path_through_entry(path, names, collect_names);
-  });
-  recent_renames_.set_mount_presence(source, has_mount);
-  return has_mount;
-}
-
 // If another host renames x to y between the two lookups of rename(x, y), the kernel sees one inode
 // twice, and reports success without a request. An alias for y makes it ask, and get ENOENT.
 bool PoolHandler::is_rename_source_moved(const RequestContext& context, const BindingKey& key,
@@ -412,11 +320,10 @@ Result<void> PoolHandler::probe_parent_lock(const RequestContext& context) {
 }
 
 // Returns true only if the LOOKUP is a revalidation, since any other blocks a second one of `key`.
-bool PoolHandler::probe_name(const RequestContext& context, const BindingKey& key,
-                             std::chrono::milliseconds min_duration) {
+bool PoolHandler::probe_name(const RequestContext& context, const BindingKey& key) {
   const std::stop_token stop_token = context.request.prepare_wait();
   const Result<DirectoryPath> path = paths_.find_path({.stop_token = stop_token}, key.parent_id);
-  return path && client_.probe_name(*path, std::string(key.name), min_duration, stop_token);
+  return path && client_.probe_name(*path, std::string(key.name), stop_token);
 }
 
 // Any call of a thread that cannot be inspected may get that alias, which has pages and a size of
@@ -449,11 +356,6 @@ uint64_t PoolHandler::find_refused_node(const RequestContext& context, const Bin
   if (is_own_request(context)) return 0;
   if (thread_id == kAnonymousThreadId) {
     if (!directories_.is_move(key, directory)) return 0;
-    // After a rename by this host this is probably a revalidation, and an alias detaches mounts.
-    if (const auto source = recent_renames_.find_source(key, directories_.find_node_id(key));
-        source && has_mount_in_renamed_directory(context, source->get_key())) {
-      return 0;
-    }
     if (const uint64_t node_id = anonymous_lookups_.find_unconfirmed_move(directory))
       return node_id;
     // A call that holds the parent's lock may be a rename, or one that is not repeated.
@@ -479,7 +381,7 @@ uint64_t PoolHandler::find_refused_node(const RequestContext& context, const Bin
   std::optional<bool> is_revalidation = is_thread_revalidating(thread_id);
   if (!is_revalidation) {
     is_revalidation = directories_.was_used_under(key, directory) ||
-                      (directories_.has_entry(key) && probe_name(context, key, {}));
+                      (directories_.has_entry(key) && probe_name(context, key));
   }
   return *is_revalidation ? 0 : DentryMirror::kAnyNodeId;
 }
@@ -517,7 +419,6 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
                                              bool needs_alias) {
   const uint32_t thread_id = context.request.header.pid;
   DentryMirror::Binding binding{nodes_.choose_file_id(attributes)};
-  recent_renames_.record_binding(key, context.start_time);
   const bool is_anonymous =
       context.request.header.opcode == FUSE_LOOKUP && uses_anonymous_lookups(thread_id, attributes);
   // The kernel repeats a call only once, so the rest of its path must attempt no move.

@@ -10,8 +10,6 @@
 namespace poolfs::fuse {
 namespace {
 
-constexpr uint32_t kFirstStableNameMinorVersion = 42;  // Linux 6.14
-
 Result<RenameMode> decode_rename_mode(uint32_t flags) {
   switch (flags) {
     case 0:
@@ -159,23 +157,11 @@ Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_p
         return node_ids;
       });
   anonymous_lookups_.record_directory_lock(target_parent_id);
+  TRY(mount_monitor_.check_rename(source, target, mode, context.request.prepare_wait));
   TRY(save_named_file(context, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(context, target));
-  const uint64_t directory_id =
-      mode != RenameMode::kExchange ? directories_.find_node_id(source) : 0;
-  if (directory_id != 0) recent_renames_.begin_rename(source, target, directory_id);
-  const Result<void> result =
-      file_system_.rename(context.caller, context.node.inode, source.name,
-                          nodes_.get_info(target_parent_id).inode, target.name, mode, condition);
-  if (directory_id != 0) recent_renames_.end_rename(source, result.has_value());
-  TRY(result);
-  // A LOOKUP of a name that the kernel has an entry for is more likely to revalidate that one.
-  if (const BindingKey key = RecentRenames::make_overwritten_key(source, target);
-      directory_id != 0 && mount_.get_minor_version() < kFirstStableNameMinorVersion &&
-      (key.name.size() != source.name.size() || !directories_.has_entry(key))) {
-    recent_renames_.record_overwritten_key(source, key);
-  }
-  recent_renames_.record_binding(target, context.start_time);
+  TRY(file_system_.rename(context.caller, context.node.inode, source.name,
+                          nodes_.get_info(target_parent_id).inode, target.name, mode, condition));
   directories_.move_name(source, target, mode, source_id, target_id);
   // A reply that moves a new ancestor below the renamed directory would now end in ELOOP. Until
   // this request ends, the kernel refuses that move with ESTALE instead, and repeats the call.
