@@ -1,31 +1,40 @@
 #!/usr/bin/env python3
 """A host whose daemon is not root renames a directory that has a tmpfs below it, while three of its
-processes look up its names. Expected: the tmpfs stays mounted. With --control, they are left out.
+processes look up its names. Expected: EBUSY, and the tmpfs stays mounted. The rename succeeds after
+the unmount. With --control, there is no tmpfs.
 """
-import mmap
 import os
 import signal
 
-from access_harness import Cluster, check_call_result, libc, run_test
+from access_harness import Cluster, check_call_result, get_outcome, libc, run_test, write_file
 
-DAEMON_ID, RENAME_COUNT = 65534, 300
+DAEMON_ID, RENAME_COUNT = 65534, 100
+MNT_DETACH = 2
 
 
-def start_reader(mount, shared_index):
+def start_reader(mount):
     if (pid := os.fork()) == 0:
         try:
             while True:
-                index = shared_index[0]
-                for offset in (0, -1, 1):
-                    os.path.exists(f"{mount}/name{index + offset}")
+                for name in ("source", "target"):
+                    os.path.exists(f"{mount}/{name}")
         finally:
             os._exit(0)
     return pid
 
 
-def has_tmpfs():
-    with open("/proc/self/mountinfo") as table:
-        return "/scratch " in table.read()
+def check_refused_renames(mount):
+    mount_point = f"{mount}/source/scratch"
+    check_call_result(libc.mount(b"tmpfs", mount_point.encode(), b"tmpfs", 0, None))
+    write_file(f"{mount_point}/data")
+    for rename_count in range(1, RENAME_COUNT + 1):
+        outcome = get_outcome(lambda: os.rename(f"{mount}/source", f"{mount}/target"))
+        if outcome != "EBUSY" or os.listdir(mount) != ["source"]:
+            return [f"rename {rename_count} gave {outcome}, and left {os.listdir(mount)}"]
+        if os.listdir(mount_point) != ["data"]:
+            return [f"the tmpfs is unmounted after {rename_count} renames"]
+    check_call_result(libc.umount2(mount_point.encode(), MNT_DETACH))
+    return []
 
 
 def test_renames(binary, is_control):
@@ -34,17 +43,12 @@ def test_renames(binary, is_control):
         mount = cluster.start_host(
             "--allow-other", has_listener=False, capability="dac_read_search"
         ).path
-        os.makedirs(f"{mount}/name0/scratch")
-        shared_index = memoryview(mmap.mmap(-1, 8)).cast("q")
-        mount_point = f"{mount}/name0/scratch".encode()
-        check_call_result(libc.mount(b"tmpfs", mount_point, b"tmpfs", 0, None))
-        reader_pids = [start_reader(mount, shared_index) for _ in range(0 if is_control else 3)]
+        os.makedirs(f"{mount}/source/scratch")
+        reader_pids = [start_reader(mount) for _ in range(3)]
         try:
-            for rename_count in range(1, RENAME_COUNT + 1):
-                os.rename(f"{mount}/name{rename_count - 1}", f"{mount}/name{rename_count}")
-                shared_index[0] = rename_count
-                if not has_tmpfs():
-                    return [f"the tmpfs is unmounted after {rename_count} renames"]
+            if not is_control and (failures := check_refused_renames(mount)):
+                return failures
+            os.rename(f"{mount}/source", f"{mount}/target")
         finally:
             for pid in reader_pids:
                 os.kill(pid, signal.SIGKILL)

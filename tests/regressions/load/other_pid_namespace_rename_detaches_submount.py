@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
-"""A tmpfs below a directory stays mounted while its host renames the directory, and a process
-outside the daemon's PID namespace opens paths through it. The control has one PID namespace.
+"""The rename of a directory with a tmpfs below it gives EBUSY, and the tmpfs stays mounted, while a
+process outside the daemon's PID namespace opens paths through it. The rename succeeds after the
+unmount. The control has one PID namespace.
 """
+import errno
 import os
 import subprocess
 
 from pid_namespace_harness import start_hosts
-from record_harness import read_file, run_test
+from record_harness import run_test, write_file
 
 
 def test(cluster, is_control):
@@ -14,6 +16,7 @@ def test(cluster, is_control):
     source, target = f"{mount}/first", f"{mount}/second"
     os.makedirs(f"{source}/scratch")
     subprocess.run(["mount", "-t", "tmpfs", "scratch", f"{source}/scratch"], check=True)
+    write_file(f"{source}/scratch/data")
 
     def look_up_repeatedly():
         while True:
@@ -21,11 +24,17 @@ def test(cluster, is_control):
                 os.path.exists(f"{path}/file")
 
     cluster.start_child(look_up_repeatedly)
-    for rename_count in range(1, 301):
-        os.rename(source, target)
-        source, target = target, source
-        if f" {source}/scratch ".encode() not in read_file("/proc/self/mountinfo"):
+    for rename_count in range(1, 101):
+        try:
+            os.rename(source, target)
+            return f"rename {rename_count} succeeded, expected EBUSY"
+        except OSError as error:
+            if error.errno != errno.EBUSY or os.path.exists(target):
+                return f"rename {rename_count} gave {error}, and left {os.listdir(mount)}"
+        if os.listdir(f"{source}/scratch") != ["data"]:
             return f"the tmpfs is unmounted after {rename_count} renames"
+    subprocess.run(["umount", "--lazy", f"{source}/scratch"], check=True)
+    os.rename(source, target)
     return None
 
 

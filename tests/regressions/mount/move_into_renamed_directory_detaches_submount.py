@@ -1,34 +1,24 @@
 #!/usr/bin/env python3
-"""One host moves a directory that has a tmpfs below it into and out of `parent`, while its other
-processes look up the moved directory and rename `parent`. Expected: the tmpfs stays mounted. With
---control, `parent` keeps its name.
+"""One host moves a directory that has a tmpfs below it into `parent`, while its other processes
+look up the moved directory and rename `parent`. Expected: EBUSY, and the tmpfs stays mounted. The
+move succeeds after the unmount. With --control, there is no tmpfs.
 """
-import ctypes
 import os
-import subprocess
-import time
 
-from posix_harness import SetupError, read_file, run_test
-
-CLONE_NEWNS = 0x20000
-DURATION_SECONDS = 20
+from posix_harness import check_refused_renames, mount_tmpfs, run_test, unmount_tmpfs
 
 
 def test_moves(cluster, is_control):
-    if ctypes.CDLL(None).unshare(CLONE_NEWNS):
-        raise SetupError("unshare(CLONE_NEWNS) failed")
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     (mount,) = cluster.start_hosts(1)
     os.chdir(mount)
-    os.makedirs("parent0/child/scratch")
-    os.mkdir("other")
-    subprocess.run(["mount", "-t", "tmpfs", "scratch", "parent0/child/scratch"], check=True)
-    parents = [os.open(name, os.O_PATH) for name in ("parent0", "other")]
+    os.makedirs("other/child/scratch")
+    os.mkdir("parent0")
+    source, target = "other/child", f"/proc/self/fd/{os.open('parent0', os.O_PATH)}/child"
 
     def look_up_repeatedly():
         while True:
-            for parent in parents:
-                os.access("child", os.F_OK, dir_fd=parent)
+            for path in (source, target):
+                os.access(path, os.F_OK)
 
     def rename_parent_repeatedly():
         while True:
@@ -36,15 +26,15 @@ def test_moves(cluster, is_control):
             os.rename("parent1", "parent0")
 
     cluster.start_child(look_up_repeatedly)
+    cluster.start_child(rename_parent_repeatedly)
     if not is_control:
-        cluster.start_child(rename_parent_repeatedly)
-    deadline, index = time.monotonic() + DURATION_SECONDS, 0
-    while time.monotonic() < deadline:
-        source, target = parents[index % 2], parents[1 - index % 2]
-        index += 1
-        os.rename("child", "child", src_dir_fd=source, dst_dir_fd=target)
-        if b"/scratch " not in read_file("/proc/self/mountinfo"):
-            return f"the tmpfs is unmounted after {index} moves"
+        mount_tmpfs(f"{source}/scratch")
+        if failure := check_refused_renames(source, target, f"{source}/scratch"):
+            return failure
+        unmount_tmpfs(f"{source}/scratch")
+    os.rename(source, target)
+    if (names := os.listdir(target)) != ["scratch"]:
+        return f"the moved directory lists {names}"
     return None
 
 

@@ -1,26 +1,25 @@
 #!/usr/bin/env python3
 """One host renames a directory that has a tmpfs below it, while its other processes look it up and
-rename its parent. Expected: the tmpfs stays mounted. With --control, the parent keeps its name.
+rename its parent. Expected: both renames give EBUSY, and the tmpfs stays mounted. Both succeed
+after the unmount. With --control, there is no tmpfs.
 """
-import ctypes
 import os
-import subprocess
 
-from posix_harness import SetupError, read_file, run_test
-
-CLONE_NEWNS = 0x20000
+from posix_harness import (
+    check_refused_renames,
+    get_errno_name,
+    mount_tmpfs,
+    run_test,
+    unmount_tmpfs,
+)
 
 
 def test(cluster, is_control):
-    if ctypes.CDLL(None).unshare(CLONE_NEWNS):
-        raise SetupError("unshare(CLONE_NEWNS) failed")
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     (mount,) = cluster.start_hosts(1)
-    os.makedirs(f"{mount}/parent0/child0/scratch")
-    subprocess.run(
-        ["mount", "-t", "tmpfs", "scratch", f"{mount}/parent0/child0/scratch"], check=True
-    )
-    parent = os.open(f"{mount}/parent0", os.O_PATH)
+    os.chdir(mount)
+    scratch = f"{mount}/parent0/child0/scratch"
+    os.makedirs(scratch)
+    parent = os.open("parent0", os.O_PATH)
 
     def look_up_repeatedly():
         while True:
@@ -28,18 +27,25 @@ def test(cluster, is_control):
                 os.access(name, os.F_OK, dir_fd=parent)
 
     def rename_parent_repeatedly():
-        while True:
-            os.rename(f"{mount}/parent0", f"{mount}/parent1")
-            os.rename(f"{mount}/parent1", f"{mount}/parent0")
+        while get_errno_name(os.rename, "parent0", "parent1") == "EBUSY":
+            pass
+        for _ in range(100):
+            os.rename("parent1", "parent0")
+            os.rename("parent0", "parent1")
 
-    cluster.start_child(look_up_repeatedly)
     if not is_control:
-        cluster.start_child(rename_parent_repeatedly)
-    for index in range(2000):
+        mount_tmpfs(scratch)
+    cluster.start_child(look_up_repeatedly)
+    renamer_pid = cluster.start_child(rename_parent_repeatedly)
+    if not is_control:
+        if failure := check_refused_renames("parent0/child0", "parent0/child1", scratch):
+            return failure
+        unmount_tmpfs(scratch)
+    for index in range(200):
         source, target = f"child{index % 2}", f"child{1 - index % 2}"
         os.rename(source, target, src_dir_fd=parent, dst_dir_fd=parent)
-        if b"/scratch " not in read_file("/proc/self/mountinfo"):
-            return f"the tmpfs is unmounted after {index + 1} renames"
+    if cluster.wait_for_child(renamer_pid) != 0:
+        return "a rename of the parent failed after the unmount"
     return None
 
 

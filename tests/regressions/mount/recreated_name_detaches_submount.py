@@ -1,27 +1,25 @@
 #!/usr/bin/env python3
 """One host renames a directory that has a tmpfs below it and creates a new directory under the old
-name (`mv work work.old; mkdir work`), while its other processes look up that name. Expected: the
-tmpfs stays mounted. With --control, no new directory is created.
+name (`mv work work.old; mkdir work`), while its other processes look up that name. Expected: EBUSY,
+and the tmpfs stays mounted. Both calls succeed after the unmount. With --control, there is no
+tmpfs.
 """
-import ctypes
 import os
-import subprocess
-import time
 
-from posix_harness import SetupError, read_file, run_test
+from posix_harness import check_refused_renames, mount_tmpfs, run_test, unmount_tmpfs
 
-CLONE_NEWNS = 0x20000
-LOOKUP_PROCESS_COUNT, DURATION_SECONDS = 2, 30
+LOOKUP_PROCESS_COUNT = 2
+
+
+def rotate_directory(source, target):
+    os.rename(source, target)
+    os.mkdir(source)
 
 
 def test_rotation(cluster, is_control):
-    if ctypes.CDLL(None).unshare(CLONE_NEWNS):
-        raise SetupError("unshare(CLONE_NEWNS) failed")
-    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
     (mount,) = cluster.start_hosts(1)
     os.chdir(mount)
     os.makedirs("work0/scratch")
-    subprocess.run(["mount", "-t", "tmpfs", "scratch", "work0/scratch"], check=True)
 
     def look_up_repeatedly():
         while True:
@@ -30,18 +28,14 @@ def test_rotation(cluster, is_control):
 
     for _ in range(LOOKUP_PROCESS_COUNT):
         cluster.start_child(look_up_repeatedly)
-    deadline, index = time.monotonic() + DURATION_SECONDS, 0
-    while time.monotonic() < deadline:
-        source, target = f"work{index % 2}", f"work{1 - index % 2}"
-        index += 1
-        os.rename(source, target)
-        if not is_control:
-            os.mkdir(source)
-        time.sleep(0.002)
-        if not is_control:
-            os.rmdir(source)
-        if b"/scratch " not in read_file("/proc/self/mountinfo"):
-            return f"the tmpfs is unmounted after {index} renames"
+    if not is_control:
+        mount_tmpfs("work0/scratch")
+        if failure := check_refused_renames("work0", "work1", "work0/scratch", rotate_directory):
+            return failure
+        unmount_tmpfs("work0/scratch")
+    rotate_directory("work0", "work1")
+    if (names := [os.listdir("work0"), os.listdir("work1")]) != [[], ["scratch"]]:
+        return f"the new and the renamed directory list {names}"
     return None
 
 
