@@ -105,8 +105,12 @@ void Dispatcher::wait_for_deferred_requests() {
 
 Reply Dispatcher::translate_reply(Reply reply) const {
   // Without a signal, the kernel would turn EINTR into its internal ERESTARTSYS and return that.
-  if (stop_source_.stop_requested() && !reply && reply.error().code == EINTR)
+  // The ENOMEM of a stopped LOOKUP would keep the mounts below its name, which end with the
+  // session.
+  if (stop_source_.stop_requested() && !reply &&
+      (reply.error().code == EINTR || reply.error().code == ENOMEM)) {
     return make_error(ENOTCONN);
+  }
   return reply;
 }
 
