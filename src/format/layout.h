@@ -138,7 +138,7 @@ class Layout {
     return get_word_address(global_words_, index);
   }
   PoolOffset get_directory_move_word() const { return get_global_word(0); }
-  // Counts the removed pins. See fs/ops/pin.h.
+  // Counts the removed pins. See fs/state/unpin_counter.h.
   PoolOffset get_pin_word() const { return get_global_word(10); }
   // The cache tree index that was tried last. Creating or removing a tree writes it.
   PoolOffset get_cache_tree_word() const { return get_global_word(6); }
@@ -171,7 +171,7 @@ class Layout {
   PoolOffset get_removal_log_word(WorkerIndex worker) const { return get_worker_word(worker, 1); }
   // See host/worker/worker_ownership.h.
   PoolOffset get_owner_word(WorkerIndex worker) const { return get_worker_word(worker, 2); }
-  // Holds a ShardRoot. See fs/listing/retained_names.h.
+  // Holds a ShardRoot. See fs/directory/retained_names.h.
   PoolOffset get_overflow_root_word(WorkerIndex worker) const { return get_worker_word(worker, 3); }
   // The units that `worker` took from the bitmap minus those that it returned, modulo 2^64.
   PoolOffset get_usage_word(WorkerIndex worker, Heap heap) const {

@@ -1,5 +1,5 @@
 // The pool state by which writers keep removed name records for a listing. See
-// fs/listing/retained_names.h.
+// fs/directory/retained_names.h.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The LoanRecord in a host's area. See fs/data/block_loan.h.
+// The LoanRecord in a host's area. See fs/preallocation/block_loan.h.
 #pragma once
 
 #include "format/words.h"

@@ -1,5 +1,5 @@
-// Why an attempt has ended without a result. Each reason is handled by one loop, from the
-// innermost:
+// Why an attempt has ended without a result. One loop handles each reason. RetryReason lists the
+// reasons from the innermost loop to the outermost.
 #pragma once
 
 #include "common/result.h"

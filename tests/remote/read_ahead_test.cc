@@ -1,5 +1,5 @@
 // Sequential reads of a large immutable file on a remote host.
-#include "fs/data/read_ahead.h"
+#include "fs/state/read_ahead.h"
 
 #include <future>
 #include <random>

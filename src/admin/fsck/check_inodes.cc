@@ -1,6 +1,6 @@
 // The part of fsck that checks what inodes own, and the counts and parents of directories.
 #include "admin/fsck/check_pass.h"
-#include "fs/listing/retained_names.h"
+#include "fs/listing/overflow_trees.h"
 
 namespace poolfs {
 

@@ -2,6 +2,7 @@
 
 #include "fs/directory/names.h"
 #include "fs/eviction/tree_usage.h"
+#include "fs/inode/file_usage.h"
 
 namespace poolfs {
 namespace {

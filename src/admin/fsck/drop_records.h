@@ -8,7 +8,7 @@
 #include <variant>
 
 #include "fs/directory/listing_pages.h"
-#include "fs/reclaim/orphan_slots.h"
+#include "fs/state/orphan_slots.h"
 
 namespace poolfs {
 

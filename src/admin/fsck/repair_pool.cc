@@ -7,8 +7,8 @@
 #include "fs/data/image_checksum_file.h"
 #include "fs/directory/names.h"
 #include "fs/eviction/budget.h"
-#include "fs/eviction/tree_records.h"
-#include "fs/runtime/joined_volume.h"
+#include "fs/lifecycle/joined_volume.h"
+#include "fs/usage/tree_records.h"
 
 namespace poolfs {
 namespace {

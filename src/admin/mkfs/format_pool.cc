@@ -1,7 +1,7 @@
 #include "admin/mkfs/format_pool.h"
 
 #include "fs/directory/shards.h"
-#include "fs/runtime/joined_volume.h"
+#include "fs/lifecycle/joined_volume.h"
 
 namespace poolfs {
 namespace {

@@ -1,6 +1,6 @@
 #include "admin/admin.h"
 #include "fs/data/image_checksum_file.h"
-#include "fs/runtime/joined_volume.h"
+#include "fs/lifecycle/joined_volume.h"
 #include "pool/mapped/mapped_pool.h"
 
 namespace poolfs {

@@ -5,8 +5,8 @@
 #include "format/checksums.h"
 #include "fs/data/extent_tree.h"
 #include "fs/data/file_data.h"
-#include "fs/inode/open_file.h"
-#include "fs/ops/publish.h"
+#include "fs/directory/unnamed_file.h"
+#include "fs/lock/load_open_file.h"
 #include "host/pool_features.h"
 #include "image/image_format.h"
 

@@ -1,8 +1,8 @@
 #include "fs/directory/names.h"
 
-#include "fs/eviction/tree_usage.h"
+#include "fs/directory/retained_names.h"
+#include "fs/inode/file_usage.h"
 #include "fs/inode/permissions.h"
-#include "fs/listing/retained_names.h"
 #include "host/worker/removal_log.h"
 #include "txn/read_cache/recent_word.h"
 
@@ -117,7 +117,7 @@ Result<Name> find_name(Context& context, const Inode& directory, std::string_vie
 
 Result<Inode> load_named_inode(Context& context, const Name& name) {
   if (!name.exists()) {
-    context.cache_event = {name.cache_tree, CacheEvent::kMiss};
+    context.effects.cache_event = {name.cache_tree, CacheEvent::kMiss};
     return make_error(ENOENT);
   }
   auto inode = load_inode(context, name.inode);

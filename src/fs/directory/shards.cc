@@ -25,7 +25,7 @@ Result<ImageInode> read_base_directory(Context& context, const Inode& directory)
 // Reserves the shard with `line` among this host's threads until the commit ends. A remote commit
 // takes a round trip, and a second commit on the same shard in that time would conflict.
 bool try_lock_shard(Context& context, uint32_t line) {
-  SlotLock& lock = context.shard_locks[context.shard_locks[0] ? 1 : 0];
+  SlotLock& lock = context.effects.shard_locks[context.effects.shard_locks[0] ? 1 : 0];
   lock = context.volume.get_shard_state(line).try_lock();
   return lock != nullptr;
 }
@@ -144,8 +144,8 @@ Result<DirectoryShard> enter_shard(Context& context, Inode& directory) {
   TRY(txn.store(time_word, context.get_time()));
   // A remote host has loaded the table anyway, and saves the check of a single shard.
   if (!txn.get_connection().is_remote() || TRY(load_shards(context, directory)).size() > 1) {
-    context.shard_times[context.shard_times[0].time == 0 ? 0 : 1] = {directory.record.number, line,
-                                                                     context.get_time()};
+    context.effects.shard_times[context.effects.shard_times[0].time == 0 ? 0 : 1] = {
+        directory.record.number, line, context.get_time()};
   }
   return shard;
 }

@@ -3,33 +3,12 @@
 #include "common/units.h"
 #include "fs/directory/path_guards.h"
 #include "fs/eviction/evictor.h"
-#include "fs/eviction/pressure.h"
 #include "fs/eviction/tree_usage.h"
+#include "fs/inode/file_usage.h"
 #include "fs/inode/permissions.h"
 
 namespace poolfs {
 namespace {
-
-// Returns the blocks that one file may have. It is exact only if it is below `block_count`.
-Result<uint64_t> load_max_file_blocks(Context& context, uint16_t tree, uint64_t block_count) {
-  const auto record = TRY(load_tree_record(context.txn, tree));
-  if (!record || record->max_block_count == 0) return UINT64_MAX;
-  uint64_t limit = std::min(record->max_block_count, context.layout.get_unit_count(Heap::kData));
-  if (std::cmp_greater(block_count, context.volume.get_evictor().get_max_block_count() / 2)) {
-    ReconnectingConnection& connection = context.worker.connection;
-    int64_t pressure_limit = TRY(load_pressure_words(connection)).get_limit().block_count;
-    // The stored limit can be of any age, so a refusal needs the current free space too.
-    if (std::cmp_greater(block_count, pressure_limit / 2)) {
-      const TreeUsage usage =
-          TRY(load_cache_tree(context.txn, tree)).value_or(CacheTree{}).state.usage;
-      pressure_limit = std::max(
-          pressure_limit,
-          compute_pressure_limit(TRY(load_heap_usage(connection)), {&usage, 1}).block_count);
-    }
-    limit = std::min<uint64_t>(limit, pressure_limit);
-  }
-  return limit / 2;
-}
 
 Result<void> store_label(Context& context, InodeNumber directory, std::string_view label) {
   const InodeRecord root = TRY(load_directory(context, directory)).record;
@@ -42,47 +21,6 @@ Result<void> store_label(Context& context, InodeNumber directory, std::string_vi
 }
 
 }  // namespace
-
-Result<bool> check_file_blocks(Context& context, uint16_t tree, uint64_t block_count) {
-  const uint64_t max_block_count =
-      std::max(TRY(load_max_file_blocks(context, tree, block_count)), kUncheckedBlockCount);
-  if (block_count <= max_block_count) return max_block_count != UINT64_MAX;
-  // The pressure limit may be out of date, so make the evictor compute it again.
-  context.volume.get_tree_counters().mark_changed();
-  return make_error(EFBIG, "a file may have at most {}, which is half of its cache tree's limit",
-                    format_size(max_block_count * kBlockSize));
-}
-
-Result<void> count_usage_change(Context& context, Inode& inode) {
-  const InodeRecord& record = inode.record;
-  const StoredUsage old_usage = std::exchange(inode.stored_usage, StoredUsage::make(record));
-  const TreeUsage usage = inode.stored_usage.get_tree_usage();
-  if (old_usage.tree == record.cache_tree) {
-    context.usage_changes.add_change(record.cache_tree, usage - old_usage.get_tree_usage());
-  } else {
-    context.usage_changes.add_change(old_usage.tree, TreeUsage{} - old_usage.get_tree_usage());
-    context.usage_changes.add_change(record.cache_tree, usage);
-  }
-  const bool has_grown =
-      record.block_count > old_usage.block_count || record.cache_tree != old_usage.tree;
-  // An upload counts for no tree yet, but takes space in the pool.
-  if (has_grown && record.is_orphan()) context.volume.get_tree_counters().mark_changed();
-  if (record.block_count != old_usage.block_count && usage.file_count > 0 &&
-      record.get_file_state().is_shared_by_trees != 0) {
-    context.usage_changes.request_recount();
-  }
-  // During a loan, the file only gets its own blocks back.
-  if (!has_grown || is_base_inode(record.number) || context.get_allocator().keeps_surplus()) {
-    return {};
-  }
-  return check_file_size(context, record.cache_tree, record.block_count);
-}
-
-Result<void> check_file_size(Context& context, uint16_t tree, uint64_t block_count) {
-  if (tree != 0 && block_count > kUncheckedBlockCount)
-    TRY(check_file_blocks(context, tree, block_count));
-  return {};
-}
 
 Result<void> check_budget(uint64_t max_size) {
   constexpr uint64_t kMinSize = 2 * kUncheckedBlockCount * kBlockSize;

@@ -5,8 +5,8 @@
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/directory/names.h"
 #include "fs/eviction/eviction_mark.h"
-#include "fs/eviction/tree_records.h"
 #include "fs/reclaim/reclaim.h"
+#include "fs/usage/tree_records.h"
 #include "host/worker/removal_log.h"
 #include "txn/read_cache/recent_word.h"
 
@@ -190,12 +190,12 @@ class GroupRemoval {
       if (directory != directories_.end()) TRY(remove_candidate(*candidate, directory->second));
     }
     if (result_.usage.file_count > 0) TRY(require_unchanged_path(context_, path_));
-    for (const auto& [tree, change] : context_.usage_changes.get_changes()) {
+    for (const auto& [tree, change] : context_.effects.usage_changes.get_changes()) {
       if (tree == tree_.index) result_.tree_change = result_.tree_change + change;
     }
-    context_.usage_changes.add_change(tree_.index, TreeUsage{} - result_.tree_change);
+    context_.effects.usage_changes.add_change(tree_.index, TreeUsage{} - result_.tree_change);
     // The caller frees the orphans itself.
-    context_.slot_to_reclaim.reset();
+    context_.effects.slot_to_reclaim.reset();
     return result_;
   }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "fs/eviction/tree_counters.h"
 #include "fs/eviction/tree_walker.h"
+#include "fs/state/tree_counters.h"
 #include "host/worker/worker_pool.h"
 
 namespace poolfs {

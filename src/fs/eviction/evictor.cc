@@ -1,8 +1,8 @@
 // When a host runs a round, and what it reports.
 #include "fs/eviction/evictor.h"
 
-#include "fs/eviction/pressure.h"
 #include "fs/runtime/volume.h"
+#include "fs/usage/pressure.h"
 
 namespace poolfs {
 namespace {
@@ -217,7 +217,7 @@ Result<TreeUsage> Evictor::update_pressure_limit(const std::stop_token& stop_tok
       TRY(volume_.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
         return refresh_pressure_limit(connection, usages, volume_.get_clock().get_time(), max_age);
       }));
-  max_block_count_ = limit.block_count;
+  volume_.get_tree_counters().set_pressure_block_limit(limit.block_count);
   return limit;
 }
 

@@ -22,10 +22,10 @@
 #include <mutex>
 
 #include "fs/eviction/evict_entries.h"
-#include "fs/eviction/tree_counters.h"
-#include "fs/eviction/tree_records.h"
 #include "fs/eviction/tree_usage.h"
 #include "fs/eviction/tree_walker.h"
+#include "fs/state/tree_counters.h"
+#include "fs/usage/tree_records.h"
 #include "host/worker/worker_pool.h"
 
 namespace poolfs {
@@ -57,8 +57,6 @@ class Evictor {
                                    SpaceConsumer consumer, EvictionScope scope, bool lacks_blocks,
                                    size_t file_count);
   Result<std::vector<CacheTree>> load_trees(const std::stop_token& stop_token);
-  // The pressure limit of the latest round.
-  int64_t get_max_block_count() const { return max_block_count_; }
 
  private:
   struct Recount {
@@ -141,7 +139,6 @@ class Evictor {
                                    const SampleStart& start);
 
   Volume& volume_;
-  std::atomic<int64_t> max_block_count_ = kUnlimitedUsage.block_count;
   std::atomic<bool> is_throttled_ = false;
 
   std::mutex mutex_;  // Guards the next three members, and is never held during a batch.

@@ -4,10 +4,10 @@
 #include "common/thread/parallel_tasks.h"
 #include "fs/eviction/evict_entries.h"
 #include "fs/eviction/evictor.h"
-#include "fs/eviction/pressure.h"
 #include "fs/inode/inode.h"
-#include "fs/reclaim/orphan_slots.h"
 #include "fs/runtime/volume.h"
+#include "fs/state/orphan_slots.h"
+#include "fs/usage/pressure.h"
 #include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
@@ -290,7 +290,7 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
     if (tree == trees.end()) return false;
     // Compute a pressure limit first. It bounds the size of one file, which could otherwise
     // displace all entries.
-    if (max_block_count_ == kUnlimitedUsage.block_count) {
+    if (volume_.get_tree_counters().get_pressure_block_limit() == kUnlimitedUsage.block_count) {
       TRY(update_pressure_limit(stop_token, trees, /*max_age=*/{}));
     }
     const TreeUsage usage = get_known_usage(*tree).clamp_counts({}, kUnlimitedUsage);

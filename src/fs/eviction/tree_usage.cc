@@ -1,9 +1,9 @@
 #include "fs/eviction/tree_usage.h"
 
 #include "fs/directory/names.h"
-#include "fs/eviction/budget.h"
-#include "fs/eviction/tree_records.h"
+#include "fs/inode/file_usage.h"
 #include "fs/inode/table_scan.h"
+#include "fs/usage/tree_records.h"
 
 namespace poolfs {
 namespace {
@@ -17,25 +17,6 @@ struct ExternalName {
   std::string name;
 };
 using ExternalNames = std::map<InodeNumber, std::vector<ExternalName>>;
-
-void set_tree(InodeRecord& record, uint16_t tree, uint32_t name_count) {
-  record.cache_tree = tree;
-  record.set_file_state(&InodeFileState::extra_tree_link_count,
-                        std::min<uint32_t>(name_count - 1, UINT16_MAX));
-}
-
-// Returns true if it has changed `record`, which has `name_count` names in `tree`.
-bool repair_record(InodeRecord& record, uint16_t tree, uint32_t name_count) {
-  const auto old_fields = std::pair(record.cache_tree, record.device);
-  const bool has_other_names = name_count < record.link_count;
-  if (record.cache_tree != tree || !has_other_names) {
-    record.set_file_state(&InodeFileState::is_shared_by_trees, has_other_names ? 1 : 0);
-  }
-  if (record.cache_tree == tree || record.cache_tree == 0 || !has_other_names) {
-    set_tree(record, tree, std::min(name_count, record.link_count));
-  }
-  return std::pair(record.cache_tree, record.device) != old_fields;
-}
 
 // In the first walk, records the change time of `inode` and returns false.
 Result<bool> check_unchanged(Context& context, const Inode& inode, ChangeTimes& change_times) {
@@ -59,14 +40,14 @@ Result<void> repair_file(Context& context, uint16_t tree, ChangeTimes& change_ti
   if (inode.record.link_count > 1 && !TRY(check_unchanged(context, inode, change_times))) {
     if (!change_times.is_complete) return {};
     // The walk may have miscounted names that changed meanwhile.
-    context.usage_changes.request_recount();
+    context.effects.usage_changes.request_recount();
     if (inode.record.cache_tree == tree) return {};
     name_count = 1;
   }
-  if (!repair_record(inode.record, tree, name_count)) return {};
+  if (!repair_counting_tree(inode.record, tree, name_count)) return {};
   // The walk has counted the file, so only its growth since then is a change.
   if (std::exchange(inode.stored_usage.tree, inode.record.cache_tree) != inode.record.cache_tree) {
-    context.usage_changes.add_change(
+    context.effects.usage_changes.add_change(
         tree, {int64_t{inode.record.block_count} - file.record.block_count, 0});
   }
   // R2: a rename out of the tree writes the change time word.
@@ -112,16 +93,16 @@ Result<void> detach_file(Context& context, uint16_t tree, Timestamp start_time, 
   if (names.size() > kMaxValidatedNameCount) {
     if (TRY(load_times(context, inode))[kChangeTimeWord] >= start_time) return {};
     names = names.first(kMaxValidatedNameCount);
-    context.usage_changes.request_recount();
+    context.effects.usage_changes.request_recount();
   }
   for (const ExternalName& external_name : names) {
     const Inode directory = TRY(load_directory(context, external_name.directory));
     const Name name = TRY(find_name(context, directory, external_name.name));
     if (name.inode != file || name.cache_tree == tree) return {};
     // The recount of another tree assigns the file to it.
-    if (name.cache_tree != 0) context.usage_changes.request_recount();
+    if (name.cache_tree != 0) context.effects.usage_changes.request_recount();
   }
-  set_tree(record, 0, 1);
+  set_counting_tree(record, 0, 1);
   inode.stored_usage.tree = 0;
   // R2: a rename into the tree writes the change time word.
   TRY(context.txn.add_to_write_set(get_inode_word(context.layout, inode, kChangeTimeWord)));
@@ -130,53 +111,12 @@ Result<void> detach_file(Context& context, uint16_t tree, Timestamp start_time, 
 
 }  // namespace
 
-Result<void> count_added_name(Context& context, Inode& inode, uint16_t tree,
-                              uint32_t other_link_count) {
-  InodeRecord& record = inode.record;
-  const InodeFileState state = record.get_file_state();
-  if (other_link_count == 0) {
-    repair_record(record, tree, 1);
-    return {};
-  }
-  if (tree == 0) return {};
-  if (record.cache_tree == tree) {
-    set_tree(record, tree, state.extra_tree_link_count + 2);
-    return {};
-  }
-  // The file may have another name in `tree`.
-  if (state.is_shared_by_trees != 0) context.usage_changes.request_recount();
-  if (record.cache_tree == 0) {
-    set_tree(record, tree, 1);
-    return {};
-  }
-  record.set_file_state(&InodeFileState::is_shared_by_trees, 1);
-  const TreeUsage usage = StoredUsage::make(record).get_tree_usage();
-  context.usage_changes.add_change(tree, usage);
-  return check_file_size(context, tree, usage.block_count);
-}
-
-void count_removed_name(Context& context, Inode& inode, uint16_t tree, uint32_t other_link_count) {
-  InodeRecord& record = inode.record;
-  const StoredUsage usage = StoredUsage::make(record);
-  if (tree == 0 || !record.can_be_evicted()) return;
-  const uint32_t extra_link_count = record.get_file_state().extra_tree_link_count;
-  if (record.cache_tree != tree) {
-    context.usage_changes.add_change(tree, TreeUsage{} - usage.get_tree_usage());
-    const uint32_t known_link_count = record.cache_tree == 0 ? 0 : extra_link_count + 1;
-    if (other_link_count > known_link_count) context.usage_changes.request_recount();
-  } else if (extra_link_count > 0) {
-    set_tree(record, tree, extra_link_count);
-  } else if (other_link_count > 0) {
-    record.cache_tree = 0;
-  }
-}
-
 Result<void> repair_file_trees(Volume& volume, const std::stop_token& stop_token, uint16_t tree,
                                ChangeTimes& change_times, std::vector<CountedFile> files) {
   if (volume.is_read_only()) return {};
   std::erase_if(files, [tree](const CountedFile& file) {
     InodeRecord record = file.record;
-    return !repair_record(record, tree, file.name_count);
+    return !repair_counting_tree(record, tree, file.name_count);
   });
   size_t group_size = kRepairsPerCommit;
   for (std::span<const CountedFile> remainder = files; !remainder.empty();) {

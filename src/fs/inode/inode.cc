@@ -1,6 +1,6 @@
 #include "fs/inode/inode.h"
 
-#include "fs/eviction/budget.h"
+#include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
 
 namespace poolfs {
@@ -170,7 +170,7 @@ Result<void> store_inode(Context& context, Inode& inode) {
   if (needs_reclamation != inode.has_reclaim_bit) {
     TRY(set_reclaim_bit(context.txn, inode.entry.slot, needs_reclamation));
     inode.has_reclaim_bit = needs_reclamation;
-    if (needs_reclamation) context.slot_to_reclaim = inode.entry.slot;
+    if (needs_reclamation) context.effects.slot_to_reclaim = inode.entry.slot;
   }
   return {};
 }

@@ -49,10 +49,6 @@ struct OpenFile {
 
 // Checks the permissions, applies O_TRUNC, and makes `file` refer to `inode`.
 Result<void> open_existing(Context& context, OpenFile& file, Inode inode);
-// Fails unless the inode is a regular file, and the locks that `file` has set are intact.
-Result<Inode> load_open_file(Context& context, OpenFile& file);
-// Like load_open_file(), for an attempt that changes the file's size, bytes or blocks.
-Result<Inode> load_mutable_file(Context& context, OpenFile& file);
 // Like read_data(), and counts as an access unless `file` has O_NOATIME.
 Result<size_t> read_open_file(Context& context, const OpenFile& file, const Inode& inode,
                               uint64_t offset, std::span<std::byte> buffer);

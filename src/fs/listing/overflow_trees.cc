@@ -1,8 +1,9 @@
 // Reads and frees the copies that retain_name() has made.
+#include "fs/listing/overflow_trees.h"
+
 #include "format/checksums.h"
 #include "format/retention_words.h"
 #include "fs/listing/listing_scan.h"
-#include "fs/listing/retained_names.h"
 #include "txn/damaged_intents.h"
 #include "txn/worker_words.h"
 

@@ -4,7 +4,7 @@
 
 #include "format/checksums.h"
 #include "fs/listing/listing_scan.h"
-#include "fs/listing/retained_names.h"
+#include "fs/listing/overflow_trees.h"
 #include "host/worker/removal_log.h"
 #include "image/image_format.h"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "fs/directory/retained_names.h"
 #include "fs/directory/shards.h"
-#include "fs/listing/retained_names.h"
 
 namespace poolfs {
 namespace {

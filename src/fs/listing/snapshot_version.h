@@ -27,7 +27,7 @@ struct SnapshotVersion {
 };
 
 // With a `retention_time`, also asks the writers to keep the records that they remove after the
-// snapshot version for that long. See fs/listing/retained_names.h.
+// snapshot version for that long. See fs/directory/retained_names.h.
 Result<SnapshotVersion> load_snapshot_version(
     Volume& volume, const Caller& caller, InodeNumber directory,
     std::optional<std::chrono::nanoseconds> retention_time = std::nullopt);

@@ -3,7 +3,7 @@
 
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/data/file_data.h"
-#include "fs/eviction/tree_usage.h"
+#include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 
@@ -83,7 +83,8 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_
 Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, Inode& inode) {
   TRY(store_inode(context, inode));
   TRY(bind_name(context, TRY(enter_shard(context, directory)), name, inode));
-  context.cache_event = {name.cache_tree, CacheEvent::kNone, context.caller.looks_up_new_names};
+  context.effects.cache_event = {name.cache_tree, CacheEvent::kNone,
+                                 context.caller.looks_up_new_names};
   prefetch_next_inode(context);
   Attributes attributes = get_partial_attributes(inode);
   attributes.access_time = attributes.modify_time = attributes.change_time =
@@ -149,7 +150,8 @@ Result<Attributes> FileSystem::link(const Caller& caller, InodeNumber inode_numb
     TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));
     TRY(bind_name(context, TRY(enter_shard(context, directory)), name, inode));
-    context.cache_event = {name.cache_tree, CacheEvent::kNone, context.caller.looks_up_new_names};
+    context.effects.cache_event = {name.cache_tree, CacheEvent::kNone,
+                                   context.caller.looks_up_new_names};
     return load_attributes(context, inode);
   });
 }

@@ -2,13 +2,14 @@
 #include <fcntl.h>
 
 #include "fs/data/file_data.h"
-#include "fs/data/reserved_blocks.h"
 #include "fs/eviction/evictor.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/modify_time_check.h"
+#include "fs/lock/load_open_file.h"
 #include "fs/lock/locks.h"
 #include "fs/mount_support.h"
 #include "fs/ops/set_attributes.h"
+#include "fs/preallocation/reserved_blocks.h"
 #include "fs/transfer_support.h"
 
 namespace poolfs {

@@ -6,6 +6,7 @@
 #include "common/exponential_backoff.h"
 #include "common/thread/abortable_wait.h"
 #include "fs/listing/snapshot_builder.h"
+#include "fs/listing/snapshot_cache.h"
 #include "host/worker/removal_log.h"
 
 namespace poolfs {

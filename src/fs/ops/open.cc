@@ -76,7 +76,7 @@ Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
   }
   if (S_ISREG(inode.record.mode) && file.is_readable() && !file.is_writable() &&
       !file.has_no_access_time) {
-    context.cache_event = CacheEvent::make(CacheEvent::kHit, inode.record);
+    context.effects.cache_event = CacheEvent::make(CacheEvent::kHit, inode.record);
   }
   file.was_created = false;
   file.attributes = TRY(get_lookup_attributes(context, inode));

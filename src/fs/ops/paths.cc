@@ -52,7 +52,7 @@ class PathResolver {
       is_open = result.has_value();
       if (!result && result.error().code != EACCES) return tl::make_unexpected(result.error());
     }
-    if (query_.purpose == PathPurpose::kRemove) context_.cache_event = {};
+    if (query_.purpose == PathPurpose::kRemove) context_.effects.cache_event = {};
     TRY(load_all_attributes());
     return std::move(result_);
   }
@@ -232,8 +232,8 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
     TRY(context.txn.validate());
     record_access(context, inode);
     is_use_pending = needs_last_use(context, inode);
-    context.cache_event = CacheEvent::make(CacheEvent::kHit, inode.record);
-    if (buffer.empty()) context.cache_event.size = 0;
+    context.effects.cache_event = CacheEvent::make(CacheEvent::kHit, inode.record);
+    if (buffer.empty()) context.effects.cache_event.size = 0;
     return FileContent{TRY(make_lookup_attributes(context, inode, times)), read_size};
   };
   const FileContent content = TRY(volume_->run(caller, Access::kRead, read_content));

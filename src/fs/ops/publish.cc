@@ -8,6 +8,7 @@
 #include "fs/eviction/evictor.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
+#include "fs/lock/load_open_file.h"
 #include "fs/ops/create.h"
 #include "fs/ops/lookup.h"
 #include "fs/ops/overwrite_detector.h"
@@ -41,30 +42,13 @@ Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& targ
   const DirectoryShard shard = TRY(enter_shard(context, directory));
   if (target.replaced) TRY(drop_link(context, target.name, *target.replaced));
   TRY(bind_name(context, shard, target.name, inode));
-  context.cache_event = CacheEvent::make(CacheEvent::kStore, inode.record);
+  context.effects.cache_event = CacheEvent::make(CacheEvent::kStore, inode.record);
   prefetch_next_inode(context);
   return inode.record.number;
 }
 
 // The file is an orphan from its creation. Its hazard slot is set before the commit, so any
 // reclaimer that can see the orphan also sees that it is open (R9).
-Result<void> store_unnamed_file(Context& context, Inode& inode, OpenFile& file) {
-  inode.record.link_count = 0;
-  inode.record.set_flag(kUnnamed);
-  TRY(store_inode(context, inode));
-  prefetch_next_inode(context);
-  file.attributes = TRY(load_attributes(context, inode));
-  return file.protect_inode(context, inode);
-}
-
-Result<void> add_first_link(Context& context, Inode& inode) {
-  if (!inode.record.is_unnamed()) return make_error(EINVAL, "the file has had a name");
-  prefetch_times(context, inode);
-  inode.record.link_count = 1;
-  inode.record.set_flag(kUnnamed, false);
-  return update_change_time(context, inode);
-}
-
 namespace {
 
 // The content is staged first, so that a remote host sends it beside the lookup of the name.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fs/directory/names.h"
-#include "fs/inode/open_file.h"
+#include "fs/directory/unnamed_file.h"
 
 namespace poolfs {
 
@@ -16,8 +16,4 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
                            PublishCondition condition);
 // Stores `inode` under the name of `target`, and drops the link of the file that it replaces.
 Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode);
-// Stores the new `inode` without a link, and makes `file` refer to it.
-Result<void> store_unnamed_file(Context& context, Inode& inode, OpenFile& file);
-Result<void> add_first_link(Context& context, Inode& inode);
-
 }  // namespace poolfs

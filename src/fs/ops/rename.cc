@@ -5,7 +5,7 @@
 #include "fs/directory/ancestors.h"
 #include "fs/directory/names.h"
 #include "fs/directory/path_guards.h"
-#include "fs/eviction/tree_usage.h"
+#include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 #include "fs/mount_support.h"
@@ -112,10 +112,11 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
   source.freezes_new_inode =
       target.inode && mode == RenameMode::kExchange &&
       TRY(should_freeze_file(context, *target.inode, source.directory, source.name.entry_name));
-  context.cache_event = {.tree = target.name.cache_tree,
-                         .kind = target.freezes_new_inode ? CacheEvent::kStore : CacheEvent::kNone,
-                         .cancels_miss = !target.inode && context.caller.looks_up_new_names,
-                         .size = source_inode.record.size};
+  context.effects.cache_event = {
+      .tree = target.name.cache_tree,
+      .kind = target.freezes_new_inode ? CacheEvent::kStore : CacheEvent::kNone,
+      .cancels_miss = !target.inode && context.caller.looks_up_new_names,
+      .size = source_inode.record.size};
 
   const DirectoryShard source_shard = TRY(enter_shard(context, source.directory));
   const DirectoryShard target_shard = &source.directory == &target.directory

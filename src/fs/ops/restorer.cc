@@ -5,14 +5,15 @@
 #include "fs/data/file_data.h"
 #include "fs/eviction/budget.h"
 #include "fs/eviction/evictor.h"
-#include "fs/eviction/tree_records.h"
 #include "fs/eviction/tree_usage.h"
 #include "fs/inode/attribute_record.h"
+#include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
+#include "fs/lifecycle/joined_volume.h"
 #include "fs/ops/create.h"
 #include "fs/ops/publish.h"
-#include "fs/runtime/joined_volume.h"
+#include "fs/usage/tree_records.h"
 
 namespace poolfs {
 namespace {

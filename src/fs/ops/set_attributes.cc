@@ -4,12 +4,12 @@
 #include <linux/capability.h>
 
 #include "fs/data/file_data.h"
-#include "fs/data/reserved_blocks.h"
 #include "fs/directory/shards.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/modify_time_check.h"
 #include "fs/inode/permissions.h"
 #include "fs/lock/locks.h"
+#include "fs/preallocation/reserved_blocks.h"
 
 namespace poolfs {
 namespace {

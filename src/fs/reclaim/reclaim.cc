@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "fs/data/file_data.h"
-#include "fs/listing/retained_names.h"
+#include "fs/listing/overflow_trees.h"
 #include "fs/lock/locks.h"
 #include "fs/reclaim/free_inode.h"
 #include "host/worker/removal_log.h"

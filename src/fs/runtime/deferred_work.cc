@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/thread/abortable_wait.h"
-#include "fs/data/block_loan.h"
 #include "fs/runtime/volume.h"
 
 namespace poolfs {
@@ -16,9 +15,12 @@ void Volume::defer_transaction(const std::string& description,
       [this, description, body = std::move(body)](const std::stop_token& stop_token) {
         auto result = run_with_worker(
             WorkerKind::kWriter, stop_token, [&](const WorkerLease& lease) -> Result<void> {
-              RetryAction retry_action;
-              while (TRY(run_on_worker(lease, {.stop_token = stop_token}, Access::kCoordinate,
-                                       retry_action, body))) {
+              const Caller caller{.stop_token = stop_token};
+              const auto run_body = [&](Body erased) {
+                AttemptOutputs outputs;
+                return run_on_worker(lease, caller, Access::kCoordinate, erased, outputs);
+              };
+              while (TRY(forward_value(body, run_body))) {
               }
               return {};
             });
@@ -36,15 +38,11 @@ Result<void> Volume::run_deferred_tasks(DeferredCalls& tasks, const std::stop_to
   return result ? result : translate_error(result.error(), stop_token);
 }
 
-Result<void> Volume::complete_deferred_loan(const WorkerLease& writer) {
-  return BlockLoan::complete_deferred_loan(*this, writer);
-}
-
 Result<void> Volume::finish_deferred_work(const std::stop_token& stop_token) {
   for (size_t index = 0; is_remote() && index < get_workers().get_writer_count(); ++index) {
     // After a failure, the loan stays deferred.
     if (const auto writer = get_workers().try_borrow_worker(index, stop_token))
-      std::ignore = complete_deferred_loan(*writer);
+      std::ignore = services_.complete_deferred_loan(*writer);
   }
   TRY(run_deferred_tasks(deferred_transactions_, stop_token));
   return run_deferred_tasks(deferred_cleanups_, stop_token);

@@ -1,28 +1,20 @@
 #include "fs/runtime/volume.h"
 
-#include <spdlog/spdlog.h>
-
-#include "fs/data/block_loan.h"
-#include "fs/data/file_data.h"
-#include "fs/data/image_checksum_file.h"
-#include "fs/directory/shards.h"
-#include "fs/eviction/evictor.h"
-
 namespace poolfs {
+namespace {
+
+constexpr std::chrono::nanoseconds kMaxDirectoryTimeAge = std::chrono::milliseconds(100);
+
+}  // namespace
 
 Volume::Volume(std::unique_ptr<PoolContext> pool_context, const FileSystemOptions& options,
-               SpaceSearchFunction* search_for_space)
+               VolumeServices& services)
     : options_(options),
-      search_for_space_(search_for_space),
-      membership_(std::move(pool_context),
-                  [this](Host& host) -> Result<void> {
-                    TRY(BlockLoan::complete_abandoned_loan(*this, host));
-                    return options_.caches_pinned_names ? unpin_counter_.register_host(host)
-                                                        : Result<void>();
-                  }),
-      evictor_(std::make_unique<Evictor>(*this)) {}
-
-Volume::~Volume() = default;
+      services_(services),
+      membership_(std::move(pool_context), [this](Host& host) -> Result<void> {
+        TRY(services_.complete_abandoned_loan(host));
+        return options_.caches_pinned_names ? unpin_counter_.register_host(host) : Result<void>();
+      }) {}
 
 Result<void> Volume::join_pool() {
   ReconnectingConnection connection(membership_.get_pool_context());
@@ -30,48 +22,108 @@ Result<void> Volume::join_pool() {
                                  is_remote() ? options_.image_cache_size : 0));
   base_root_ = TRY(image_->read_inode(connection, kRootInode));
   TRY(membership_.get_pool_context().identity->acquire_dirty_flag());
-  TRY(membership_.add_incarnation({}));
-  if (!get_layout().may_have_image_checksum_file()) return {};
-  Result<void> result = load_image_checksum_extents(*this).and_then(
-      std::bind_front(&ImageReader::set_checksum_extents, image_.get()));
-  if (!is_corruption(result)) return result;
-  // `fsck --repair` must be able to join.
-  spdlog::warn("reads of base files are not verified: {}; run `poolfs fsck`",
-               describe_error(result.error()));
+  return membership_.add_incarnation({});
+}
+
+Result<void> Volume::run_operation(const Caller& caller, Access access, Body body) {
+  if (access == Access::kWrite && is_read_only()) return make_error(EROFS);
+  if (!deferred_transactions_.is_empty()) [[unlikely]] {
+    TRY(run_deferred_tasks(deferred_transactions_, caller.stop_token));
+  }
+  while (true) {
+    const auto kind = access == Access::kRead ? WorkerKind::kReader : WorkerKind::kWriter;
+    AttemptOutputs outputs;
+    bool is_time_outdated = false;
+    auto result = run_with_worker(kind, caller.stop_token, [&](const WorkerLease& lease) {
+      auto result = run_on_worker(lease, caller, access, body, outputs);
+      const Timestamp shard_time = outputs.shard_times[0].time;
+      is_time_outdated =
+          result && shard_time != 0 &&
+          get_clock().get_time(lease.worker.connection) - shard_time > kMaxDirectoryTimeAge.count();
+      return result;
+    });
+    if (is_time_outdated) [[unlikely]]
+      renew_directory_times(caller, outputs.shard_times);
+    if (get_retry_reason(result) != RetryReason::kNeedsRetryAction) return result;
+    TRY(run_retry_action(caller, outputs.retry_action, access));
+  }
+}
+
+Result<void> Volume::run_on_worker(const WorkerLease& lease, const Caller& caller, Access access,
+                                   Body body, AttemptOutputs& outputs) {
+  Worker& worker = lease.worker;
+  if (worker.allocator && worker.allocator->keeps_surplus()) [[unlikely]] {
+    TRY(services_.complete_deferred_loan(lease));
+  }
+  SpaceConsumer consumer;
+  RetryLimiter::Permit retry_permit;
+  CommitEffects effects;
+  const auto run_attempt = [&] {
+    effects = {};
+    if (worker.txn.get_conflict_count() >= RetryLimiter::kMinConflictCount && worker.allocator &&
+        !retry_permit) [[unlikely]] {
+      retry_permit = retry_limiter_.acquire_permit(get_environment(), caller.stop_token);
+    }
+    const Priority priority = access == Access::kReclaim ? Priority::kEmergency : Priority::kNormal;
+    Context context{*this, lease.host, worker, worker.txn, get_layout(), caller, priority, effects};
+    // The next batch also refreshes three adjacent global words: the pool time, the
+    // RetentionRequest and the cache tree word.
+    if (worker.connection.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 3);
+    Result<void> result = body(context);
+    // The commit's reply then shows whether a delay has outdated the attempt's time.
+    if (result && context.time && access == Access::kWrite && worker.connection.is_remote())
+      worker.txn.refresh(ClockWord::get_address(get_layout()));
+    consumer = context.space_consumer.value_or(SpaceConsumer{});
+    outputs.retry_action = context.retry_action;
+    if (!result) effects.shard_locks = {};
+    return result;
+  };
+  // On a full pool, evicting a few entries costs far less than scanning a whole bitmap.
+  if (worker.allocator)
+    worker.allocator->set_skips_full_scan(access != Access::kReclaim &&
+                                          has_budgets_.load(std::memory_order_relaxed));
+  auto result = worker.allocator ? worker.allocator->run(run_attempt)
+                                 : run_transaction(worker.txn, run_attempt);
+  const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
+  if (lacks_space() && worker.allocator && access != Access::kReclaim) [[unlikely]] {
+    TRY(services_.search_for_space(caller.stop_token, lease, consumer, [&] {
+      result = worker.allocator->run(run_attempt);
+      return !lacks_space();
+    }));
+  }
+  if (result || (access == Access::kRead && result.error().code == ENOENT)) {
+    tree_counters_.count_event(effects.cache_event);
+  }
+  if (!result) return result;
+  tree_counters_.apply_changes(effects.usage_changes, [this] { return get_clock().get_time(); });
+  if (effects.slot_to_reclaim) orphans_.push(*effects.slot_to_reclaim);
+  outputs.shard_times = effects.shard_times;
   return {};
+}
+
+Result<void> Volume::run_retry_action(const Caller& caller, const RetryAction& action,
+                                      Access& access) {
+  if (action.kind == RetryAction::kBorrowWriter) {
+    access = Access::kCoordinate;
+    return {};
+  }
+  auto result = run(caller, Access::kCoordinate, [&](Context& context) {
+    context.priority = Priority::kEmergency;
+    return services_.attempt_retry_action(context, action);
+  });
+  // If the inode has been freed meanwhile, let the operation retry: its name may refer to another
+  // inode by now.
+  return !result && result.error().code == ESTALE ? Result<void>() : result;
 }
 
 void Volume::renew_directory_times(const Caller& caller, const ShardTimes& shard_times) {
   for (const ShardTime& shard_time : shard_times) {
     if (shard_time.time == 0) break;
     // An error is ignored, since the change itself has committed.
-    std::ignore = run(caller, Access::kWrite,
-                      [&](Context& context) { return renew_hidden_time(context, shard_time); });
+    std::ignore = run(caller, Access::kWrite, [&](Context& context) {
+      return services_.renew_directory_time(context, shard_time);
+    });
   }
-}
-
-Result<void> Volume::prepare(const Caller& caller, const RetryAction& retry_action,
-                             Access& access) {
-  if (retry_action.kind == RetryAction::kBorrowWriter) {
-    access = Access::kCoordinate;
-    return {};
-  }
-  auto result = run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
-    context.priority = Priority::kEmergency;
-    Inode inode = TRY(load_unrecovered_inode(context, retry_action.inode));
-    if (inode.record.has_flag(kInvalidating)) return finish_invalidating(context, inode);
-    if (retry_action.kind == RetryAction::kClearEvictionMark) {
-      if (inode.record.get_eviction_mark() == 0) return {};
-      inode.record.set_eviction_mark(0);
-      return store_inode(context, inode);
-    }
-    if (!inode.record.has_flag(kHasExcessBlocks)) return {};
-    TRY(trim_excess_blocks(context, inode));
-    return store_inode(context, inode);
-  });
-  // If the inode has been freed meanwhile, let the operation retry: its name may refer to another
-  // inode by now.
-  return !result && result.error().code == ESTALE ? Result<void>() : result;
 }
 
 }  // namespace poolfs

@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "bench/library/observed_pool.h"
-#include "fs/eviction/pressure.h"
+#include "fs/usage/pressure.h"
 #include "support/commands.h"
 #include "support/library_fixture.h"
 #include "support/skewed_environment.h"

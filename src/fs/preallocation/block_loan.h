@@ -7,7 +7,7 @@
 
 #include <vector>
 
-#include "fs/data/unwritten_extents.h"
+#include "fs/preallocation/unwritten_extents.h"
 #include "host/loan_record.h"
 
 namespace poolfs {

@@ -1,4 +1,4 @@
-#include "fs/eviction/pressure.h"
+#include "fs/usage/pressure.h"
 
 #include "alloc/allocator.h"
 

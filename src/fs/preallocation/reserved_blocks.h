@@ -10,9 +10,9 @@
 #include <functional>
 #include <vector>
 
-#include "fs/data/loan_waiter.h"
-#include "fs/data/unwritten_extents.h"
 #include "fs/inode/open_file.h"
+#include "fs/preallocation/loan_waiter.h"
+#include "fs/preallocation/unwritten_extents.h"
 
 namespace poolfs {
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <mutex>
 
-#include "fs/reclaim/orphan_slots.h"
+#include "fs/state/orphan_slots.h"
 
 namespace poolfs {
 

@@ -2,9 +2,10 @@
 #include <algorithm>
 
 #include "fs/data/file_data.h"
-#include "fs/data/reserved_blocks.h"
+#include "fs/lock/load_open_file.h"
 #include "fs/lock/locks.h"
 #include "fs/mount_support.h"
+#include "fs/preallocation/reserved_blocks.h"
 
 namespace poolfs {
 namespace {

@@ -158,6 +158,10 @@ class TreeCounters {
   }
   bool has_changes() const { return has_changes_; }
 
+  // The blocks of the pressure limit that this host has loaded last.
+  int64_t get_pressure_block_limit() const { return pressure_block_limit_; }
+  void set_pressure_block_limit(int64_t block_count) { pressure_block_limit_ = block_count; }
+
  private:
   static constexpr size_t kChunkSize = 256;
   using Chunk = std::array<Entry, kChunkSize>;
@@ -165,6 +169,7 @@ class TreeCounters {
   std::atomic<bool> needs_recount_ = false;
   std::atomic<bool> has_changes_ = false;
   std::atomic<bool> has_events_ = false;
+  std::atomic<int64_t> pressure_block_limit_ = kUnlimitedUsage.block_count;
   std::array<std::atomic<Chunk*>, (kMaxCacheTreeCount + 1) / kChunkSize> chunks_{};
 };
 

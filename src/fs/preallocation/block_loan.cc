@@ -1,4 +1,4 @@
-#include "fs/data/block_loan.h"
+#include "fs/preallocation/block_loan.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "fs/eviction/tree_records.h"
+#include "fs/usage/tree_records.h"
 
 #include <numeric>
 

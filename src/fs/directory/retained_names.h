@@ -9,8 +9,6 @@
 // may free any copy at any time. A listing detects a missing record by its count, and retries.
 #pragma once
 
-#include <functional>
-
 #include "fs/directory/names.h"
 
 namespace poolfs {
@@ -28,20 +26,5 @@ Result<PoolOperation> make_retention_request(Context& context, InodeNumber direc
                                              std::chrono::nanoseconds retention_time);
 // Within the transaction that removes the record of `name`: copies it if a listing may need it.
 Result<void> retain_name(Context& context, const Name& name, ShardVersion remove_version);
-
-// Returns the root of the overflow tree of each worker of `host`, or of the pool.
-Result<std::vector<ShardRoot>> load_overflow_roots(ReconnectingConnection& connection,
-                                                   std::optional<HostIndex> host = std::nullopt);
-// Calls `visit_names` with successive parts of all workers' copies, which are valid for that call.
-Result<void> visit_retained_names(
-    ReconnectingConnection& connection,
-    const std::function<void(std::span<const RemovedName>)>& visit_names);
-
-// Frees all workers' copies that hold units of `heaps` into the reservation of `writer`. Returns
-// false if there were none.
-Result<bool> release_retained_names(Volume& volume, const std::stop_token& stop_token,
-                                    const WorkerLease& writer, const HeapSet& heaps);
-// Periodic: frees this host's expired copies, and those that other hosts have failed to free.
-Result<void> release_expired_names(Volume& volume, const std::stop_token& stop_token);
 
 }  // namespace poolfs

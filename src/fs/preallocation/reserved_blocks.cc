@@ -1,12 +1,13 @@
-#include "fs/data/reserved_blocks.h"
+#include "fs/preallocation/reserved_blocks.h"
 
 #include <algorithm>
 
 #include "common/thread/abortable_wait.h"
-#include "fs/data/block_loan.h"
-#include "fs/eviction/budget.h"
+#include "fs/inode/file_usage.h"
+#include "fs/lock/load_open_file.h"
 #include "fs/lock/lock_set.h"
 #include "fs/lock/locks.h"
+#include "fs/preallocation/block_loan.h"
 #include "fs/reclaim/reclaim.h"
 
 namespace poolfs {

@@ -1,4 +1,4 @@
-#include "fs/reclaim/orphan_slots.h"
+#include "fs/state/orphan_slots.h"
 
 #include <algorithm>
 

@@ -1,8 +1,8 @@
 // The members of FileSystem that are not operations on files.
+#include "fs/lifecycle/joined_volume.h"
 #include "fs/mount_support.h"
 #include "fs/reclaim/reclaim.h"
 #include "fs/reclaim/space_usage.h"
-#include "fs/runtime/joined_volume.h"
 
 namespace poolfs {
 

@@ -1,9 +1,9 @@
-#include "fs/data/unwritten_extents.h"
+#include "fs/preallocation/unwritten_extents.h"
 
 #include <algorithm>
 
 #include "fs/data/file_data.h"
-#include "fs/eviction/budget.h"
+#include "fs/inode/file_usage.h"
 
 namespace poolfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "fs/data/loan_waiter.h"
+#include "fs/preallocation/loan_waiter.h"
 
 #include <algorithm>
 

@@ -2,7 +2,7 @@
 // each heap free. Since it is the same for all trees, the largest lose entries first.
 #pragma once
 
-#include "fs/eviction/tree_records.h"
+#include "fs/usage/tree_records.h"
 
 namespace poolfs {
 

@@ -1,12 +1,13 @@
-#include "fs/runtime/maintenance.h"
+#include "fs/lifecycle/maintenance.h"
 
 #include <spdlog/spdlog.h>
 
 #include "common/thread/interruptible_sleep.h"
-#include "fs/data/block_loan.h"
 #include "fs/eviction/evictor.h"
 #include "fs/inode/last_use.h"
-#include "fs/listing/retained_names.h"
+#include "fs/listing/overflow_trees.h"
+#include "fs/listing/snapshot_cache.h"
+#include "fs/preallocation/block_loan.h"
 #include "fs/reclaim/reclaim.h"
 #include "host/clock/clock_synchronizer.h"
 

@@ -8,7 +8,7 @@
 
 #include <functional>
 
-#include "fs/eviction/tree_counters.h"
+#include "fs/state/tree_counters.h"
 #include "host/worker/worker_pool.h"
 
 namespace poolfs {

@@ -1,4 +1,4 @@
-#include "fs/listing/retained_names.h"
+#include "fs/directory/retained_names.h"
 
 #include <algorithm>
 

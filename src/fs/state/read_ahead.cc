@@ -1,4 +1,4 @@
-#include "fs/data/read_ahead.h"
+#include "fs/state/read_ahead.h"
 
 #include <pthread.h>
 #include <unistd.h>

@@ -1,10 +1,10 @@
-#include "fs/reclaim/space_search.h"
+#include "fs/eviction/space_search.h"
 
 #include <algorithm>
 #include <random>
 
 #include "fs/eviction/evictor.h"
-#include "fs/listing/retained_names.h"
+#include "fs/listing/overflow_trees.h"
 #include "fs/reclaim/reclaim.h"
 #include "host/worker/removal_log.h"
 

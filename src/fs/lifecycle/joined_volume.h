@@ -1,0 +1,39 @@
+#pragma once
+
+#include "fs/eviction/evictor.h"
+#include "fs/lifecycle/maintenance.h"
+#include "fs/listing/snapshot_cache.h"
+
+namespace poolfs {
+
+// A Volume with its services and its Maintenance, from joining a pool until leaving it.
+class JoinedVolume final : private VolumeServices {
+ public:
+  static Result<std::unique_ptr<JoinedVolume>> join(std::unique_ptr<PoolContext> pool_context,
+                                                    const FileSystemOptions& options);
+
+  JoinedVolume(std::unique_ptr<PoolContext> pool_context, const FileSystemOptions& options)
+      : volume(std::move(pool_context), options, *this) {}
+  JoinedVolume(const JoinedVolume&) = delete;
+  JoinedVolume& operator=(const JoinedVolume&) = delete;
+  ~JoinedVolume() override;
+
+  Volume volume;
+  Maintenance maintenance{volume};
+
+ private:
+  Evictor& get_evictor() override { return evictor_; }
+  SnapshotCache& get_snapshot_cache() override { return snapshot_cache_; }
+  Result<void> search_for_space(const std::stop_token& stop_token, const WorkerLease& writer,
+                                SpaceConsumer consumer,
+                                const std::function<bool()>& retry_operation) override;
+  Result<void> attempt_retry_action(Context& context, const RetryAction& action) override;
+  Result<void> renew_directory_time(Context& context, const ShardTime& shard_time) override;
+  Result<void> complete_deferred_loan(const WorkerLease& writer) override;
+  Result<void> complete_abandoned_loan(Host& host) override;
+
+  Evictor evictor_{volume};
+  SnapshotCache snapshot_cache_;
+};
+
+}  // namespace poolfs
