@@ -1,4 +1,4 @@
-# A fenced mapped host that resumes can commit (open)
+# A fenced mapped host that resumes can commit
 
 **Who found it.** A review of the documents, which admit it. A script then confirmed it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A mapped host stores into the pool directly.
 
-**Fix.** None is possible in software. Any check precedes the store, and the host can pause between the two. Only a fabric that revokes the mapping could stop it, as the memory server does for a remote host. Never reusing the host's space would be safe, and is what happens without `poolfs fence`. That command refuses a host that still sends heartbeats or exists on this machine.
+**First conclusion.** No fix seemed possible in software. Any check precedes the store, and the host can pause between the two. Only a fabric that revokes the mapping could stop it, as the memory server does for a remote host.
 
-**Test.** Expected to fail: `tests/regressions/core/fenced_mapped_host_overwrites_data.py`.
+**Fix.** The store is harmless while nobody reuses the host's space. So `fence` [only expires such a host](fence-only-on-proof.md), unless it has proof or `--powered-off`.
+
+**Test.** `tests/regressions/core/fenced_mapped_host_overwrites_data.py`.

@@ -20,3 +20,8 @@ otherwise take each other for earlier boots.
 
 `RebootTest` imitates boots with mount namespaces. `tests/guest/run-systemd` kills a QEMU guest that has two mounts of a DAX device and `/var/lib/poolfs` on ext4.
 Its next boot recovered both records without `fence`, with no change to the code. No test has cut the power of a physical machine.
+
+## Withdrawn
+
+The last option's false proof [was reproduced](bug-cloned-disk-fences-paused-host.md), and no variant avoids it: whatever a machine can read after a reboot, the clone of a paused machine can read too.
+The boot records, their heartbeat check and `/var/lib/poolfs` are deleted. A power loss leaks a record again, until [`fence --powered-off`](fence-only-on-proof.md).

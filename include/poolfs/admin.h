@@ -91,14 +91,27 @@ Result<void> check_clean_shutdown(const std::shared_ptr<Pool>& pool);
 // every member.
 Result<void> accept_pool(const std::shared_ptr<Pool>& pool);
 
-// Declares that the host with `host_index` will never store to the pool again, and recovers its
-// space. The memory server enforces this for a remote host. For a mapped host it is the operator's
-// promise, and is refused with EBUSY while that host is evidently running.
-Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index);
+struct FenceOptions {
+  // The operator's promise that a host that maps the pool will never run again. If the host resumes
+  // nevertheless, it corrupts the pool.
+  bool is_powered_off = false;
+};
+
+enum class FenceOutcome {
+  kRecovered,  // The host's record and space are free.
+  kExpired,    // Its file locks are broken. It keeps its record and space, since it may be paused.
+};
+
+// Recovers a remote host, whose connections the memory server closes. Recovers a mapped host only
+// if its process on this machine is gone, or with `options.is_powered_off`, and otherwise expires
+// it. Fails with EBUSY while a mapped host is evidently running.
+Result<FenceOutcome> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
+                                const FenceOptions& options = {});
 
 struct UpgradeOptions {
   // The operator's promise that no host with a record in the pool will store to it again. Without
-  // it, only hosts whose process on this machine is gone are recovered.
+  // it, only hosts whose process on this machine is gone are recovered. A DAX device requires it,
+  // since a mount on another machine may be paused before it has claimed its record.
   bool should_fence_hosts = false;
 };
 

@@ -28,7 +28,7 @@ groups:
         expr: sum by (job) (increase(poolfs_mount_expired_hosts_total[15m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "A host stopped sending heartbeats; see poolfs status"
+          summary: "A host stopped sending heartbeats; see poolfs status, and if its machine has lost power, run poolfs fence POOL HOST --powered-off"
       - alert: PoolfsLowHitRate
         expr: >
           max by (job, tree) (rate(poolfs_mount_cache_misses_total[30m]))

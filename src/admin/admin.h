@@ -9,8 +9,8 @@ namespace poolfs {
 Result<CheckReport> check_pool(const std::shared_ptr<Pool>& pool, Environment& environment);
 Result<std::vector<std::string>> repair_pool(const std::shared_ptr<Pool>& pool,
                                              Environment& environment);
-Result<void> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
-                        Environment& environment);
+Result<FenceOutcome> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
+                                const FenceOptions& options, Environment& environment);
 // The caller has excluded the other users of `pool` on this machine.
 Result<UpgradeReport> upgrade_pool(const std::shared_ptr<Pool>& pool, const UpgradeOptions& options,
                                    Environment& environment);

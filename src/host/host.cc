@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "format/clock_words.h"
-#include "host/host_liveness.h"
 #include "host/loan_record.h"
 #include "host/pool_features.h"
 #include "txn/damaged_intents.h"
@@ -24,12 +23,12 @@ constexpr uint64_t kOlderVersionBits = 3;
 
 // Declares dead every host whose process on this machine is gone.
 Result<void> declare_gone_hosts(ReconnectingConnection& connection) {
+  Environment& environment = connection.get_pool_context().environment;
   const auto hosts = TRY(load_host_table(connection));
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
     if (record.state == HostState::kFenced ||
-        (record.is_joined() &&
-         TRY(verify_liveness(connection, HostIndex{index}, record)) == Liveness::kGone)) {
+        (record.is_joined() && environment.probe_liveness(record.incarnation) == Liveness::kGone)) {
       TRY(declare_dead(connection, HostIndex{index}, record.incarnation));
     }
   }
@@ -48,7 +47,7 @@ Result<void> check_host_versions(ReconnectingConnection& connection,
   if (older_host == hosts.end() || TRY(has_host_features(connection))) return {};
   return make_error(EBUSY,
                     "{}: host {} runs an older version of poolfs, which cannot share a pool with "
-                    "this one; unmount it, or fence it if it is gone",
+                    "this one; unmount it, or if it is gone, run `poolfs fence --powered-off`",
                     connection.get_pool_context().pool->get_location(), older_host - hosts.begin());
 }
 
@@ -132,7 +131,7 @@ Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
       if (hosts[index].get_record().state != kInvalidHostState || is_damaged[index]) continue;
       is_damaged[index] = true;
       log_damaged_record(connection, HostIndex{index},
-                         "its state is invalid, and `poolfs fence` resets it");
+                         "its state is invalid, and `poolfs fence --powered-off` resets it");
     }
     const std::optional<HostIndex> index = select_record(hosts, is_damaged);
     if (!index && ++wait_count <= kMaxRecordWaitCount) {
@@ -143,8 +142,8 @@ Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
       const auto damaged_count = std::ranges::count(is_damaged, true);
       return make_error(
           EUSERS,
-          "{}: all {} host records are in use{}; fence a host that is gone, or make a "
-          "pool with a higher --max-hosts",
+          "{}: all {} host records are in use{}; run `poolfs fence POOL HOST --powered-off` for "
+          "each host in `poolfs status` that is gone, or make a pool with a higher --max-hosts",
           connection.get_pool_context().pool->get_location(), hosts.size(),
           damaged_count == 0 ? "" : fmt::format(" or damaged ({})", damaged_count));
     }

@@ -96,4 +96,17 @@ Result<void> Monitor::handle_missed_heartbeat(ReconnectingConnection& connection
   return {};
 }
 
+Result<std::vector<HostIndex>> list_heartbeat_senders(ReconnectingConnection& connection) {
+  constexpr int kObservedPollCount = 4;
+  const auto heartbeats = TRY(load_heartbeats(connection));
+  connection.get_pool_context().environment.sleep_for(
+      kObservedPollCount * Monitor::get_poll_interval(connection.get_layout()));
+  const auto later_heartbeats = TRY(load_heartbeats(connection));
+  std::vector<HostIndex> senders;
+  for (uint32_t index = 0; index < heartbeats.size(); ++index) {
+    if (later_heartbeats[index] != heartbeats[index]) senders.push_back(HostIndex{index});
+  }
+  return senders;
+}
+
 }  // namespace poolfs

@@ -37,4 +37,7 @@ class Monitor {
   std::vector<Observation> observations_;
 };
 
+// Returns the hosts whose heartbeat changes within several poll intervals, for which it waits.
+Result<std::vector<HostIndex>> list_heartbeat_senders(ReconnectingConnection& connection);
+
 }  // namespace poolfs

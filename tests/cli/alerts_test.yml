@@ -49,7 +49,8 @@ tests:
         eval_time: 2h
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: A host stopped sending heartbeats; see poolfs status}
+            exp_annotations:
+              summary: A host stopped sending heartbeats; see poolfs status, and if its machine has lost power, run poolfs fence POOL HOST --powered-off
       - alertname: PoolfsLowHitRate
         eval_time: 2h
         exp_alerts:

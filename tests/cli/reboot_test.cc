@@ -9,6 +9,8 @@
 namespace poolfs::test {
 namespace {
 
+using testing::HasSubstr;
+
 // Mounts the pool, and kills the daemon as a power loss would.
 constexpr const char* kBootScript = R"sh(
   cd "$2"
@@ -30,6 +32,8 @@ class RebootTest : public testing::Test {
  protected:
   RebootTest() { run_poolfs_checked({"mkfs", pool_path_, "--size", "128M"}); }
 
+  const std::string& get_pool_path() const { return pool_path_; }
+
   void boot_and_lose_power(const std::string& disk, const std::string& firmware_uuid) {
     run_shell_checked(R"(exec unshare --mount bash -ec "$@")",
                       {kBootScript, "boot", get_poolfs_binary(), directory_.get_path(), disk,
@@ -48,11 +52,23 @@ class RebootTest : public testing::Test {
   int boot_count_ = 0;
 };
 
-TEST_F(RebootTest, MachineRecoversItsOwnRecord) {
-  for (int count = 0; count < 3; ++count) {
-    boot_and_lose_power("original", "uuid-1");
-    EXPECT_EQ(count_hosts(), 1);
+// A clone of a paused machine has the same disk and firmware UUID as a machine that has rebooted.
+TEST_F(RebootTest, RecordOfAnEarlierBootNeedsPoweredOff) {
+  boot_and_lose_power("original", "uuid-1");
+  boot_and_lose_power("original", "uuid-1");
+  EXPECT_EQ(count_hosts(), 2);
+
+  EXPECT_THAT(run_poolfs_checked({"fence", get_pool_path(), "0"}), HasSubstr("is expired"));
+  EXPECT_EQ(count_hosts(), 2);
+  EXPECT_THAT(run_poolfs_checked({"status", get_pool_path()}),
+              HasSubstr("`poolfs fence POOL 0 --powered-off`"));
+
+  for (const char* index : {"0", "1"}) {
+    EXPECT_THAT(run_poolfs_checked({"fence", get_pool_path(), index, "--powered-off"}),
+                HasSubstr("its space is recovered"));
   }
+  EXPECT_EQ(count_hosts(), 0);
+  run_poolfs_checked({"fsck", get_pool_path()});
 }
 
 TEST_F(RebootTest, CloneOfTheDiskProvesNothing) {

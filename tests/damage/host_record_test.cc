@@ -135,7 +135,9 @@ TEST_F(HostRecordTest, InvalidRecordIsSkippedUntilItIsFenced) {
     flip_bit(layout_.get_host_word(host), bit);
     expect_service(host);
     EXPECT_THAT(list_errors(), Contains(HasSubstr("has an invalid state")));
-    EXPECT_OK(fence_host(pool_, static_cast<uint32_t>(host), environment_));
+    EXPECT_ERRNO(fence_host(pool_, static_cast<uint32_t>(host), {}, environment_), EBUSY);
+    EXPECT_OK(
+        fence_host(pool_, static_cast<uint32_t>(host), {.is_powered_off = true}, environment_));
     EXPECT_THAT(list_errors(), testing::IsEmpty());
   }
 }
@@ -149,7 +151,7 @@ TEST_F(HostRecordTest, FencingFreesARecordWithADamagedWorker) {
         {layout_.get_removal_log_entry(worker, removal_log.get_tail()), 30U}}) {
     reset_pool();
     flip_bit(word, bit);
-    EXPECT_OK(fence_host(pool_, 0, environment_));
+    EXPECT_OK(fence_host(pool_, 0, {.is_powered_off = true}, environment_));
     EXPECT_EQ(count_hosts(), 1);
     expect_service(HostIndex{0});
     EXPECT_THAT(list_errors(), Contains(HasSubstr("host record 0: ")));

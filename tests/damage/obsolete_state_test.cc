@@ -49,7 +49,7 @@ void expect_refusal_until_fence(uint64_t incarnation) {
     ASSERT_ERRNO(refusal, EBUSY);
     EXPECT_THAT(refusal.error().message,
                 testing::HasSubstr(fmt::format("host {} runs an older version", index)));
-    ASSERT_OK(fence_host(pool, index, environment));
+    ASSERT_OK(fence_host(pool, index, {.is_powered_off = true}, environment));
     EXPECT_OK(join_pool());
   }
 }

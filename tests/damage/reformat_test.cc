@@ -56,7 +56,7 @@ TEST_F(ReformatTest, RefusesAHostWhateverItsClockAndHeartbeat) {
     const std::string content = copy_device();
     const Result<void> result = reformat_device();
     ASSERT_ERRNO(result, EBUSY);
-    EXPECT_THAT(result.error().message, HasSubstr("poolfs fence"));
+    EXPECT_THAT(result.error().message, HasSubstr("--powered-off"));
     EXPECT_TRUE(copy_device() == content);
   }
   EXPECT_EQ(REQUIRE(host.read_file("file")), "content");
@@ -80,7 +80,7 @@ TEST_F(ReformatTest, FencedHostThatResumesStopsWithoutAStore) {
   REQUIRE(write_string(*file, 0, "content"));
   REQUIRE(host->write_file("orphan", "content"));
   REQUIRE(host->unlink("orphan"));
-  REQUIRE(fence_host(device_, (*host)->get_host_index(), environment_));
+  REQUIRE(fence_host(device_, (*host)->get_host_index(), {.is_powered_off = true}, environment_));
   REQUIRE(reformat_device());
 
   const std::string content = copy_device();

@@ -24,8 +24,7 @@ wait_until() {
 
 write_configuration() {
   cat >/etc/fstab <<END
-/dev/vda /var/lib/poolfs ext4 defaults 0 0
-$device /mnt/fstab-dax poolfs allow_other,nofail,x-systemd.requires-mounts-for=/var/lib/poolfs 0 0
+$device /mnt/fstab-dax poolfs allow_other,nofail 0 0
 file:///dev/shm/pool /mnt/fstab-file poolfs nofail,noexec,nosymfollow,lazytime,comment=test,http_listen=127.0.0.1:7470 0 0
 tcp://127.0.0.1:7468 /mnt/fstab-tcp poolfs _netdev,token_file=/etc/poolfs/token,x-systemd.after=listener.service 0 0
 END
@@ -60,7 +59,7 @@ END
 # install_files KERNEL_DIRECTORY
 install_files() {
   rm -rf /.dockerenv /etc/systemd/system /etc/poolfs /etc/init.d
-  mkdir -p /etc/systemd/system /etc/poolfs /var/lib/poolfs /lib/modules "${mount_points[@]}"
+  mkdir -p /etc/systemd/system /etc/poolfs /lib/modules "${mount_points[@]}"
   mount --bind "$1/all-modules" /lib/modules
   cp -r /run/share/usr/{bin,sbin} /usr
   cp -r /run/share/usr/lib/{systemd,udev,modprobe.d} /usr/lib
@@ -85,6 +84,14 @@ create_pool() {
   wait_until has_host_count 0
 }
 
+fence_lost_hosts() {
+  local index
+  assert_success has_host_count 2
+  for index in $(poolfs status "$device" --json | jq '.hosts[].index'); do
+    poolfs fence "$device" "$index" --powered-off
+  done
+}
+
 start_systemd() { ln -s /lib/systemd/systemd /run/next-init; }
 schedule_reboot() { systemd-run --quiet --on-active=1 --timer-property=AccuracySec=1 systemctl reboot; }
 get_main_pid() { systemctl show --value --property MainPID "$1"; }
@@ -101,7 +108,7 @@ check_boot() {
   assert_success test "$(</mnt/fstab-dax/boots)" = "$(seq "$1")"
   echo "$1" >/mnt/unit-tcp/boot
   assert_success test "$(</mnt/fstab-tcp/boot)" = "$1"
-  # The records of the previous boot are gone.
+  # An orderly reboot leaves no record of the previous boot.
   wait_until has_host_count 2
 }
 

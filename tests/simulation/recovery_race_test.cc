@@ -31,7 +31,7 @@ TEST_P(RecoveryRaceTest, RecoveryAndFenceOfItsTemporaryIncarnation) {
       },
       [&](Scenario& scenario) {
         Process& process = scenario.survivor_host.process;
-        std::ignore = fence_host(process.get_pool(), dead_index, process);
+        std::ignore = fence_host(process.get_pool(), dead_index, {}, process);
       },
       3);
 }

@@ -1,29 +1,28 @@
 #include "admin/mkfs/invalidate_pool.h"
 
 #include "admin/upgrade/upgrade_superblock.h"
-#include "host/host_liveness.h"
+#include "host/host_table.h"
 #include "poolfs/admin.h"
 
 namespace poolfs {
 namespace {
 
-Result<bool> may_still_store(ReconnectingConnection& connection, HostIndex host,
-                             const HostRecord& record) {
+bool may_still_store(Environment& environment, const HostRecord& record) {
   if (record.state == HostState::kFree || record.state == HostState::kDead) return false;
   // The server of a remote host may be on another machine, and paused within a batch.
-  return record.is_remote || TRY(verify_liveness(connection, host, record)) != Liveness::kGone;
+  return record.is_remote || environment.probe_liveness(record.incarnation) != Liveness::kGone;
 }
 
 Result<void> check_hosts_are_gone(ReconnectingConnection& connection,
                                   std::span<const HostWords> hosts) {
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
-    if (!TRY(may_still_store(connection, HostIndex{index}, record))) continue;
+    if (!may_still_store(connection.get_pool_context().environment, record)) continue;
     const std::string& location = connection.get_pool_context().pool->get_location();
     return make_error(EBUSY,
                       "{0}: in use by host {1}, which is {2} and may only be paused; unmount it, "
-                      "or power it off and run `poolfs fence {3} {1}`; `poolfs status` lists all "
-                      "hosts",
+                      "or power it off and run `poolfs fence {3} {1} --powered-off`; `poolfs "
+                      "status` lists all hosts",
                       location, index, get_host_state_name(record.state),
                       record.is_remote ? "tcp://HOST:PORT" : location);
   }

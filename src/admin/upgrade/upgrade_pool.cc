@@ -17,17 +17,11 @@
 namespace poolfs {
 namespace {
 
-constexpr int kObservedPollCount = 4;
-
 Result<void> check_heartbeats_stopped(ReconnectingConnection& connection) {
-  const auto heartbeats = TRY(load_heartbeats(connection));
-  connection.get_pool_context().environment.sleep_for(
-      kObservedPollCount * Monitor::get_poll_interval(connection.get_layout()));
-  const auto later_heartbeats = TRY(load_heartbeats(connection));
-  const auto changed = std::ranges::mismatch(heartbeats, later_heartbeats).in1;
-  if (changed == heartbeats.end()) return {};
+  const auto senders = TRY(list_heartbeat_senders(connection));
+  if (senders.empty()) return {};
   return make_error(EBUSY, "host {} still sends heartbeats; unmount it first",
-                    changed - heartbeats.begin());
+                    static_cast<uint32_t>(senders.front()));
 }
 
 // R10: a host without proof of its death may be paused, so only the operator can fence it.
@@ -189,7 +183,17 @@ Result<UpgradeReport> upgrade_pool(const std::string& location, const UpgradeOpt
   }
   const auto pool = TRY(MappedPool::open_path(location));
   // A paused mount or server keeps its shared lock.
-  if (TRY(fetch_unchecked_superblock(*pool)).needs_upgrade()) TRY(pool->acquire_exclusive_lock());
+  if (TRY(fetch_unchecked_superblock(*pool)).needs_upgrade()) {
+    TRY(pool->acquire_exclusive_lock());
+    // The lock excludes no other machine, whose mount may be paused before its first store.
+    if (TRY(pool->is_device()) && !options.should_fence_hosts) {
+      return make_error(EBUSY,
+                        "{}: cannot upgrade: a mount that is starting on another machine is "
+                        "undetectable; make sure that no machine has a poolfs process for this "
+                        "device, not even a paused one, and add --fence-hosts",
+                        location);
+    }
+  }
   return upgrade_pool(pool, options, get_system_environment());
 }
 

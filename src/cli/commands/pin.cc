@@ -37,7 +37,7 @@ tl::unexpected<Error> explain_error(const Error& error, const std::string& path,
         return "it is sealed, or a sealed directory is below it";
       case EUSERS:
         return "another host may have cached its name; unmount the other hosts that `poolfs "
-               "status` lists, and `poolfs fence` those that are gone";
+               "status` lists, and `poolfs fence --powered-off` those that are gone";
       case ETXTBSY:
         return "it is in use, as by an open file, a working directory or a bind mount";
       default:

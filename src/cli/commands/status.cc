@@ -124,6 +124,13 @@ void print_host_table(const PoolStatus& status) {
                escape_control_characters(host.description));
   }
   for (const HostStatus& host : status.hosts) {
+    if (host.state != HostState::kExpired || host.is_remote) continue;
+    fmt::print(
+        "warning: host {0} ({1}) has expired, and keeps its record in case it resumes; if its "
+        "machine has lost power or rebooted, run `poolfs fence POOL {0} --powered-off`\n",
+        host.index, escape_control_characters(host.host_name));
+  }
+  for (const HostStatus& host : status.hosts) {
     if (!is_clock_skewed(host)) continue;
     const double skew = get_clock_skew_seconds(host);
     fmt::print(

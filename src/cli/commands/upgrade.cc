@@ -45,14 +45,14 @@ void define_upgrade(CLI::App& program) {
                                   "Convert a pool of an earlier format in place, and add checksums "
                                   "to its base image. Unmount it on every host and stop its server "
                                   "first. After an interruption, run it again",
-                                  "poolfs upgrade /dev/dax0.0");
+                                  "poolfs upgrade /dev/dax0.0 --fence-hosts");
   command
       .add_option("POOL", arguments->pool.location,
                   "Pool file or DAX device, or with --base-checksums also a URL")
       ->required();
   command.add_flag("--fence-hosts", arguments->options.should_fence_hosts,
                    "Declare every host dead that has not left the pool. Power off those that map "
-                   "it first: if one resumes, it corrupts the pool");
+                   "it first: if one resumes, it corrupts the pool. Required for a DAX device");
   command.add_flag("--base-checksums", arguments->adds_only_checksums,
                    "Only add the checksums. The pool may be in use, striped or replicated");
   add_token_option(command, arguments->pool.options);

@@ -34,8 +34,6 @@ class Environment {
 
   virtual Result<std::unique_ptr<LivenessLock>> acquire_liveness_lock(uint64_t incarnation) = 0;
   virtual Liveness probe_liveness(uint64_t incarnation) = 0;
-  // True if kGone rests on a file of an earlier boot, which a clone of the disk has too.
-  virtual bool has_reboot_evidence(uint64_t /*incarnation*/) { return false; }
   // Deletes the evidence for an incarnation whose host record has been recovered.
   virtual void remove_liveness_evidence(uint64_t incarnation) = 0;
 };

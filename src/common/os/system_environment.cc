@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "common/os/boot_id.h"
-#include "common/os/boot_records.h"
 #include "common/os/environment.h"
 #include "common/os/file_descriptor.h"
 #include "common/os/standard_streams.h"
@@ -36,11 +35,9 @@ Result<std::string> describe_state_file(int descriptor) {
 class StateFileLock final : public LivenessLock {
  public:
   explicit StateFileLock(int descriptor) : descriptor_(descriptor) {}
-  void hold_boot_record(FileDescriptor record) { boot_record_ = std::move(record); }
 
  private:
   FileDescriptor descriptor_;
-  FileDescriptor boot_record_;
 };
 
 class SystemEnvironment final : public Environment {
@@ -81,13 +78,10 @@ class SystemEnvironment final : public Environment {
       unlink(path.c_str());
       return error;
     }
-    // A host without a boot record needs `poolfs fence` after a power loss.
-    if (auto record = write_boot_record(incarnation)) lock->hold_boot_record(std::move(*record));
     return lock;
   }
 
   Liveness probe_liveness(uint64_t incarnation) override {
-    if (has_rebooted_since(incarnation)) return Liveness::kGone;
     const std::string path = get_state_file_path(incarnation);
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
     if (descriptor < 0) return Liveness::kUnknown;
@@ -98,13 +92,8 @@ class SystemEnvironment final : public Environment {
     return flock(descriptor, LOCK_SH | LOCK_NB) == 0 ? Liveness::kGone : Liveness::kRunning;
   }
 
-  bool has_reboot_evidence(uint64_t incarnation) override {
-    return has_rebooted_since(incarnation);
-  }
-
   void remove_liveness_evidence(uint64_t incarnation) override {
     unlink(get_state_file_path(incarnation).c_str());
-    remove_boot_record(incarnation);
   }
 };
 

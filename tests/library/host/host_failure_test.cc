@@ -1,4 +1,5 @@
 // Expiry of paused hosts, recovery of killed ones, and fencing.
+#include "admin/admin.h"
 #include "host/host_table.h"
 #include "host/worker/worker_pool.h"
 #include "library/concurrency.h"
@@ -115,14 +116,24 @@ TEST_P(HostFailureTest, HostWithoutEvidenceOfDeathNeedsFence) {
   EXPECT_EQ(pool_->read_host_state(process.get_host_index()), HostState::kExpired);
   EXPECT_GT(reclaim_and_check().records.reserved, new_pool_report_.records.reserved);
 
-  ASSERT_OK(fence_host(pool_->open(), process.get_host_index()));
+  // Only the server can stop the stores of a host that may be paused.
+  const auto fence_process = [&](const FenceOptions& options) {
+    return REQUIRE(fence_host(pool_->open(), process.get_host_index(), options, environment_));
+  };
+  if (GetParam() == Backend::kMapped) {
+    EXPECT_EQ(fence_process({}), FenceOutcome::kExpired);
+    EXPECT_EQ(pool_->read_host_state(process.get_host_index()), HostState::kExpired);
+    EXPECT_GT(reclaim_and_check().records.reserved, new_pool_report_.records.reserved);
+  }
+  EXPECT_EQ(fence_process({.is_powered_off = GetParam() == Backend::kMapped}),
+            FenceOutcome::kRecovered);
   EXPECT_EQ(pool_->read_host_state(process.get_host_index()), HostState::kFree);
   EXPECT_EQ(reclaim_and_check().records.reserved, new_pool_report_.records.reserved);
 }
 
 TEST_P(HostFailureTest, RunningHostIsFencedOnlyThroughServer) {
   ASSERT_OK(second_.write_file("before", "before"));
-  const Result<void> result = fence_host(pool_->open(), second_->get_host_index());
+  const auto result = fence_host(pool_->open(), second_->get_host_index());
   EXPECT_ERRNO(result, GetParam() == Backend::kMapped ? EBUSY : 0);
   // The request that discovers the fence may fail. The host then joins anew.
   EXPECT_THAT(get_errno(second_.write_file("after", "after")), testing::AnyOf(0, EIO));

@@ -151,8 +151,8 @@ void Cluster::fence_records(const Process* owner, Process& operator_process) {
     if (owner == nullptr ? !has_ended : actual_owner != owner) continue;
     simulator_.trace_event("FENCE {}", actual_owner->get_name());
     // A refusal is legal: another host may have recovered the record and reused it meanwhile.
-    const Result<void> result =
-        poolfs::fence_host(operator_process.get_pool(), record.index, operator_process);
+    const auto result = poolfs::fence_host(operator_process.get_pool(), record.index,
+                                           {.is_powered_off = true}, operator_process);
     simulator_.trace_event("FENCE: {}", result ? "ok" : describe_error(result.error()));
   }
 }

@@ -59,8 +59,9 @@ class Cluster {
   Result<void> join_host(Host& host);
   void leave_host(Host& host);
   void crash_host(Host& host, CrashKind kind);
-  // Does what an operator's `poolfs fence` does, as `operator_process`, to each host record that
-  // belongs to `owner`. Null selects every record that is fenced, dead or of a crashed process.
+  // Does what an operator's `poolfs fence --powered-off` does, as `operator_process`, to each host
+  // record that belongs to `owner`. Null selects every record that is fenced, dead or of a crashed
+  // process.
   void fence_records(const Process* owner, Process& operator_process);
   void run_maintenance(Host& host);
   // Runs maintenance for longer than the lease, which expires each host that does not.
