@@ -14,6 +14,13 @@
 
 **What did not work.** Requiring a declaration for every layout was not built: the budget of each existing tree would silently stop working.
 
-**Open: within two levels.** `tar` makes the same calls when it restores a Bazel cache, which must be evicted, and when it extracts a content-addressed store, which must not.
-The names, modes and digests are the same too, so no rule of the file system separates them. Only a declaration can, and existing trees have none.
-Test, expected to fail: `regressions/operations/budget_evicts_other_data_in_cache_layout`.
+**Within two levels.** A budget still evicted `store-1.0/testdata/xx/DIGEST`. `tar` makes the same calls when it restores a cache and when it extracts a content-addressed store, so I first concluded that only a declaration separates them.
+But no supported tool writes a bare `xx/DIGEST`: Bazel puts `ac` or `cas` above it. That layout is dropped, and with it `ac/ac…`, where such a store has 1 in 256 of its files.
+
+| Option | Verdict |
+|---|---|
+| Evict only uploads and independent directories | Every documented recipe would fill the pool |
+| **Keep only the layouts that name their tool or have its key format** | Chosen. A file at `cas/xx/DIGEST` in a tree with a budget has been declared a cache entry |
+
+A cache of another program in the bare layout now needs `cache create --independent`. Its files that were frozen earlier stay immutable.
+Tests: four rows of `cache_entry_paths.h`, and `regressions/operations/budget_evicts_other_data_in_cache_layout`.

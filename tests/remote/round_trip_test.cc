@@ -170,10 +170,10 @@ TEST_F(RoundTripTest, ImmutabilityAddsNoneToRename) {
     return count;
   };
   REQUIRE(host_.create_cache_tree("cache", {}));
-  REQUIRE(host_.make_directory("cache/ab"));
+  REQUIRE(host_.make_directory("cache/cas"));
   const uint64_t plain_count = count_renames("d");
-  const uint64_t cache_count = count_renames("cache/ab");
-  EXPECT_TRUE(REQUIRE(host_.get_attributes(fmt::format("cache/ab/ab{:062x}", 0))).is_immutable);
+  const uint64_t cache_count = count_renames("cache/cas");
+  EXPECT_TRUE(REQUIRE(host_.get_attributes(fmt::format("cache/cas/ab{:062x}", 0))).is_immutable);
   fmt::print("round trips of {} renames: {}, and {} in a cache tree\n", kSampleCount, plain_count,
              cache_count);
   EXPECT_LE(cache_count, plain_count + kSampleCount / 20);

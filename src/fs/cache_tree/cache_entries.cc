@@ -53,7 +53,9 @@ bool is_sharded_by_prefix(const FileLocation& location) {
          location.file_name.starts_with(location.directory_name) && is_near_root(location, 1);
 }
 
-// "ac" is also two hexadecimal digits, so Git LFS has `xx/ac/xxac...` and `ac/xx/acxx...`.
+// A bare `xx/DIGEST` is the layout of any content-addressed store, so a directory must name the
+// kind. "ac" is also two hexadecimal digits: such a store has `ac/ac...`, and Git LFS has
+// `xx/ac/xxac...` and `ac/xx/acxx...`.
 bool is_bazel_entry(const FileLocation& location) {
   const std::string_view name = location.file_name;
   const std::string_view directory = location.directory_name;
@@ -62,12 +64,10 @@ bool is_bazel_entry(const FileLocation& location) {
       (parent == name.substr(0, 2) && directory == name.substr(2, 2))) {
     return false;
   }
-  if ((parent == "ac" || parent == "cas") && directory == name.substr(0, 2)) {
-    return is_near_root(location, 2);
-  }
-  return is_sharded_by_prefix(location) ||
-         (((directory == "ac" && !is_hex(parent, 2)) || directory == "cas") &&
-          is_near_root(location, 1));
+  if (directory == name.substr(0, 2))
+    return (parent == "ac" || parent == "cas") && is_near_root(location, 2);
+  return ((directory == "ac" && !is_hex(parent, 2)) || directory == "cas") &&
+         is_near_root(location, 1);
 }
 
 bool is_go_entry(const FileLocation& location) {
