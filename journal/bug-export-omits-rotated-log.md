@@ -19,8 +19,10 @@ All other paths of the stream come from the first listings, and a name that thos
 **Measured.** Six threads kept overwriting and rotating files and recorded each pair of name and content, beside mapped and remote exports.
 In 288 exports, no name had content that it never had, none occurred twice, and no file was missing with exit status 0. 12 exited with 1 (before: 212 of 253).
 
-**Open.** The file is still omitted, with exit status 1, if its new name is in the first listing, as when `log.1` becomes `log.2` and `log` becomes `log.1`. The stream may have the older file under that name already.
+**What that left.** The file was still omitted, with exit status 1, if its new name is in the first listing, as when `log.1` becomes `log.2` and `log` becomes `log.1`. The stream may have the older file under that name already.
 A second entry for the path would replace that one, so the older file would need its new name too, and so on along the chain. That was not built. No recorded time tells when a file lost a name, so the old name cannot be used either.
-A file in a new directory, with several links, or that changes during its second read is omitted too.
+A file in a new directory, with several links, or that changes during its second read was omitted too.
 
-**Tests.** `RotatedFileTest`, which also moves and rewrites the file at each step of the export, and `regressions/operations/export_omits_rotated_log`. `regressions/operations/export_omits_log_rotated_onto_listed_name` is expected to fail.
+**Final fix.** [Proofs by versions, and a worklist](export-by-versions.md) that follows the chain, replace all of the above.
+
+**Tests.** `RotatedFileTest`, which also moves and rewrites the file at each step of the export, and `regressions/operations/export_omits_rotated_log`. `regressions/operations/export_omits_log_rotated_onto_listed_name` has the chain.

@@ -7,6 +7,14 @@ namespace poolfs {
 struct LinkedInode {
   InodeNumber inode{};
   uint32_t name_count = 0;  // The link count, or 1 for a directory.
+  bool is_immutable = false;
+  uint64_t content_version = 0;
+};
+
+struct NamedInode {
+  Attributes attributes;
+  // Changes whenever the name is removed or bound anew, and never returns to an earlier value.
+  uint64_t name_version = 0;
 };
 
 // The operations of FileSystem and File that only export and import need.
@@ -24,6 +32,9 @@ class TransferSupport {
   // that have one only for a part of it. Reads the whole table. Only for the superuser.
   static Result<std::vector<LinkedInode>> list_inodes(FileSystem& file_system,
                                                       const Caller& caller);
+  // Like FileSystem::lookup(), but returns complete attributes. `entry_name` is not "." or "..".
+  static Result<NamedInode> look_up_name_version(FileSystem& file_system, const Caller& caller,
+                                                 InodeNumber parent, std::string_view entry_name);
   // Reads the start of a regular file and all its attributes at one instant. It is no use of the
   // file. `buffer` has at most kMaxAtomicWriteSize bytes. `extended_attributes` receives those, as
   // the pool encodes them. Only for the superuser.

@@ -12,7 +12,7 @@ constexpr uint64_t kBucketsPerScan = 4096;
 // Returns the slots that have changed during the scan, and whose records it has ignored (R3).
 Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
                                             uint64_t first_bucket, uint64_t end_bucket,
-                                            const RecordVisitor& visit_record) {
+                                            const SlotVisitor& visit_record) {
   const Layout& layout = connection.get_layout();
   std::vector<Word> words(std::min(kBucketsPerScan, end_bucket - first_bucket) * kWordsPerBucket);
   TRY(load_words(connection, layout.get_bucket(first_bucket), words));
@@ -34,7 +34,7 @@ Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
   for (size_t index = 0; index < slots.size(); ++index) {
     const PoolOperation& comparison = batch[slots.size() + index];
     if (comparison.observed == comparison.expected) {
-      visit_record(RecordBatch::get_record(batch[index]));
+      visit_record(RecordBatch::get_record(batch[index]), get_transaction_id(comparison.expected));
     } else {
       changed_slots.push_back(slots[index]);
     }
@@ -46,17 +46,18 @@ Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
 
 Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind kind,
                                 const RecordVisitor& visit_record) {
-  return scan_table_records(volume, caller, kind, 0,
-                            volume.get_layout().get_geometry().bucket_count, visit_record);
+  return scan_table_records(
+      volume, caller, kind, 0, volume.get_layout().get_geometry().bucket_count,
+      [&](std::span<const std::byte> record, TransactionId) { visit_record(record); });
 }
 
 Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind kind,
                                 uint64_t first_bucket, uint64_t end_bucket,
-                                const RecordVisitor& visit_record) {
+                                const SlotVisitor& visit_record) {
   const Layout& layout = volume.get_layout();
-  const RecordVisitor filter_record = [&](std::span<const std::byte> record) {
+  const SlotVisitor filter_record = [&](std::span<const std::byte> record, TransactionId id) {
     const Result<EntryKey> key = decode_key(record);
-    if (key && key->kind == kind && verify_record(layout, record)) visit_record(record);
+    if (key && key->kind == kind && verify_record(layout, record)) visit_record(record, id);
   };
   for (uint64_t bucket = first_bucket; bucket < end_bucket; bucket += kBucketsPerScan) {
     const std::vector<SlotIndex> changed_slots =
@@ -64,12 +65,14 @@ Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind
           return scan_buckets(connection, bucket, end_bucket, filter_record);
         }));
     for (const SlotIndex slot : changed_slots) {
+      TransactionId id{};
       const std::vector<std::byte> record = TRY(volume.run(
           caller, Access::kRead, [&](Context& context) -> Result<std::vector<std::byte>> {
             const TableEntry entry = TRY(load_entry_at(context.txn, slot));
+            id = get_transaction_id(TRY(context.txn.load_original(layout.get_slot(slot))));
             return std::vector(entry.record.begin(), entry.record.end());
           }));
-      if (!record.empty()) filter_record(record);
+      if (!record.empty()) filter_record(record, id);
     }
   }
   return {};

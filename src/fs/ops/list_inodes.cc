@@ -11,17 +11,18 @@ namespace {
 
 constexpr uint64_t kBaseInodesPerScan = 4096;
 
-using NameCounts = std::unordered_map<InodeNumber, uint32_t>;
+using LinkedInodes = std::unordered_map<InodeNumber, LinkedInode>;
 
 Result<void> scan_base_inodes(ReconnectingConnection& connection, const ImageReader& image,
-                              uint64_t first_number, NameCounts& counts) {
+                              uint64_t first_number, LinkedInodes& inodes) {
   const uint64_t end = std::min(first_number + kBaseInodesPerScan, image.get_inode_count() + 1);
   for (uint64_t number = first_number; number < end; ++number) {
     const Result<ImageInode> inode = image.read_inode(connection, InodeNumber{number});
     if (is_corruption(inode)) continue;
     const Attributes attributes = TRY(inode).attributes;
     if (!attributes.is_sealed)
-      counts[attributes.inode] = S_ISDIR(attributes.mode) ? 1 : attributes.link_count;
+      inodes[attributes.inode] = {attributes.inode,
+                                  S_ISDIR(attributes.mode) ? 1 : attributes.link_count};
   }
   return {};
 }
@@ -46,29 +47,33 @@ Result<std::vector<LinkedInode>> TransferSupport::list_inodes(FileSystem& file_s
   if (!is_superuser(caller)) return make_error(EPERM);
   const Layout& layout = file_system.volume_->get_layout();
   const ImageReader& image = file_system.volume_->get_image();
-  NameCounts counts;
+  LinkedInodes inodes;
   for (uint64_t number = 1; number <= image.get_inode_count(); number += kBaseInodesPerScan) {
     TRY(file_system.volume_->run_with_connection(
         caller.stop_token, [&](ReconnectingConnection& connection) {
-          return scan_base_inodes(connection, image, number, counts);
+          return scan_base_inodes(connection, image, number, inodes);
         }));
   }
-  TRY(scan_table_records(*file_system.volume_, caller, RecordKind::kInode,
-                         [&](std::span<const std::byte> record) {
-                           // An overlay record overrides the base image.
-                           if (const auto inode = decode_inode(layout, record))
-                             counts[inode->record.number] = inode->record.link_count;
-                         }));
+  const auto add_inode = [&](std::span<const std::byte> bytes, TransactionId id) {
+    const auto inode = decode_inode(layout, bytes);
+    if (!inode) return;
+    // An overlay record overrides the base image.
+    const InodeRecord& record = inode->record;
+    inodes[record.number] = {record.number, record.link_count, record.has_flag(kImmutable),
+                             static_cast<uint64_t>(id)};
+  };
+  TRY(scan_table_records(*file_system.volume_, caller, RecordKind::kInode, 0,
+                         layout.get_geometry().bucket_count, add_inode));
   const Word checksum_word = TRY(file_system.volume_->run_with_connection(
       caller.stop_token, [&](ReconnectingConnection& connection) {
         return load_word(connection, layout.get_image_checksum_word());
       }));
-  counts.erase(InodeNumber{checksum_word.value});
-  std::vector<LinkedInode> inodes;
-  for (const auto& [inode, name_count] : counts) {
-    if (name_count != 0) inodes.push_back({inode, name_count});
+  inodes.erase(InodeNumber{checksum_word.value});
+  std::vector<LinkedInode> linked_inodes;
+  for (const auto& [number, inode] : inodes) {
+    if (inode.name_count != 0) linked_inodes.push_back(inode);
   }
-  return inodes;
+  return linked_inodes;
 }
 
 Result<InodeVersionPage> FileSystem::list_inode_versions(const Caller& caller,
@@ -83,7 +88,7 @@ Result<InodeVersionPage> FileSystem::list_inode_versions(const Caller& caller,
   const uint64_t first_bucket = std::min(query.first_bucket, page.table_bucket_count);
   const uint64_t end_bucket = std::min(first_bucket + query.bucket_count, page.table_bucket_count);
   std::vector<InodeNumber> numbers;
-  const auto select_inode = [&](std::span<const std::byte> bytes) {
+  const auto select_inode = [&](std::span<const std::byte> bytes, TransactionId) {
     const auto inode = decode_inode(layout, bytes);
     if (!inode || (!is_superuser(caller) && caller.uid != inode->record.uid)) return;
     const InodeRecord& record = inode->record;

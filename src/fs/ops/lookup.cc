@@ -77,6 +77,22 @@ Result<Attributes> FileSystem::get_attributes(const Caller& caller, InodeNumber 
   });
 }
 
+Result<NamedInode> TransferSupport::look_up_name_version(FileSystem& file_system,
+                                                         const Caller& caller, InodeNumber parent,
+                                                         std::string_view entry_name) {
+  return file_system.volume_->run(
+      caller, Access::kRead, [&](Context& context) -> Result<NamedInode> {
+        const Name name = TRY(look_up_name(context, parent, entry_name));
+        NamedInode result{TRY(load_attributes(context, TRY(load_named_inode(context, name))))};
+        // A name of the base image has version 0 until its first change, and then keeps a slot.
+        if (name.entry.is_present) {
+          result.name_version = static_cast<uint64_t>(get_transaction_id(
+              TRY(context.txn.load_original(context.layout.get_slot(name.entry.slot)))));
+        }
+        return result;
+      });
+}
+
 Result<FileContent> TransferSupport::read_file_version(FileSystem& file_system,
                                                        const Caller& caller, InodeNumber file,
                                                        std::span<std::byte> buffer,

@@ -8,7 +8,6 @@
 #include <unordered_set>
 
 #include "common/thread/parallel_tasks.h"
-#include "fs/transfer_support.h"
 #include "tools/transfer/export_links.h"
 
 namespace poolfs {
@@ -24,7 +23,8 @@ class NameCollector {
       : file_system_(file_system), includes_sealed_(includes_sealed) {}
 
   Result<SourceNames> collect_all() {
-    required_inodes_ = TRY(TransferSupport::list_inodes(file_system_, {}));
+    names_.scanned_inodes = TRY(TransferSupport::list_inodes(file_system_, {}));
+    std::ranges::sort(names_.scanned_inodes, {}, &LinkedInode::inode);
     TRY(load_linked_files());
     int walk_count = 0;
     do {
@@ -171,13 +171,8 @@ class NameCollector {
     }
   }
 
-  uint32_t get_name_count(InodeNumber inode) const {
-    const auto count = names_.name_counts.find(inode);
-    return count == names_.name_counts.end() ? 0 : count->second;
-  }
-
   Result<void> load_linked_files() {
-    for (LinkedInode& required : required_inodes_) {
+    for (LinkedInode& required : names_.scanned_inodes) {
       if (required.name_count > 1) linked_files_.push_back({&required});
     }
     return visit_in_parallel(linked_files_, [&](LinkedSourceFile& file) -> Result<void> {
@@ -194,7 +189,7 @@ class NameCollector {
     std::unordered_map<InodeNumber, LinkNames> names_by_inode;
     for (const LinkedSourceFile& file : linked_files_) {
       // A verified file can lose a name to another inode.
-      if (file.verifier && file.verified_name_count != get_name_count(file.required->inode))
+      if (file.verifier && file.verified_name_count != names_.get_name_count(file.required->inode))
         names_by_inode.try_emplace(file.required->inode);
     }
     for (const InodeNumber directory : names_.directory_order) {
@@ -243,8 +238,8 @@ class NameCollector {
   Result<void> find_missing_inodes() {
     missing_inodes_.clear();
     missing_directories_.clear();
-    return visit_in_parallel(required_inodes_, [&](LinkedInode& required) -> Result<void> {
-      const uint32_t name_count = get_name_count(required.inode);
+    return visit_in_parallel(names_.scanned_inodes, [&](LinkedInode& required) -> Result<void> {
+      const uint32_t name_count = names_.get_name_count(required.inode);
       if (name_count >= required.name_count) return {};
       const Result<Attributes> current = file_system_.get_attributes({}, required.inode);
       if (!is_corruption(current)) {
@@ -337,12 +332,12 @@ class NameCollector {
   void add_omissions() {
     add_link_omissions();
     for (const auto& [inode, path] : damaged_paths_) {
-      if (get_name_count(inode) == 0)
+      if (names_.get_name_count(inode) == 0)
         names_.omissions.push_back(fmt::format("{}: {}", path, errors_.at(inode)));
     }
     for (const auto& [key, error] : part_errors_) {
       const auto& [inode, part] = key;
-      if (get_name_count(inode) == 0) continue;
+      if (names_.get_name_count(inode) == 0) continue;
       names_.omissions.push_back(
           fmt::format("{} of {}: {}", part, names_.directories.at(inode).entry.path, error));
     }
@@ -355,7 +350,6 @@ class NameCollector {
 
   FileSystem& file_system_;
   const bool includes_sealed_;
-  std::vector<LinkedInode> required_inodes_;
   std::vector<LinkedSourceFile> linked_files_;
   std::unordered_map<InodeNumber, std::string> damaged_paths_;
   std::mutex mutex_;  // Guards the members below during a parallel step.
@@ -371,6 +365,16 @@ class NameCollector {
 };
 
 }  // namespace
+
+uint32_t SourceNames::get_name_count(InodeNumber inode) const {
+  const auto count = name_counts.find(inode);
+  return count == name_counts.end() ? 0 : count->second;
+}
+
+const LinkedInode* SourceNames::find_scanned_inode(InodeNumber inode) const {
+  const auto found = std::ranges::lower_bound(scanned_inodes, inode, {}, &LinkedInode::inode);
+  return found != scanned_inodes.end() && found->inode == inode ? &*found : nullptr;
+}
 
 Result<SourceNames> collect_names(FileSystem& file_system, bool includes_sealed) {
   return NameCollector(file_system, includes_sealed).collect_all();

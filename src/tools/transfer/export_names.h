@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "fs/transfer_support.h"
 #include "tools/transfer/archive_entry.h"
 
 namespace poolfs {
@@ -10,14 +11,21 @@ namespace poolfs {
 struct SourceDirectory {
   ArchiveEntry entry;
   InodeNumber parent{};
-  bool has_base_path = false;            // The base image has this directory at the same path.
-  std::vector<DirectoryEntry> children;  // Sorted by name.
+  bool has_base_path = false;              // The base image has this directory at the same path.
+  std::vector<DirectoryEntry> children{};  // Sorted by name.
 };
 
 // A tree of directories. Each inode that exists throughout collect_names() is in it, under a name
 // that it had in a directory during the call, unless `omissions` says otherwise. A file that was
 // moved can have more names than links.
 struct SourceNames {
+  uint32_t get_name_count(InodeNumber inode) const;
+  // Returns null if `inode` is not in `scanned_inodes`.
+  const LinkedInode* find_scanned_inode(InodeNumber inode) const;
+
+  // From the table scan before the first listing, sorted by inode. Each `name_count` is lowered to
+  // the lowest link count that has been seen.
+  std::vector<LinkedInode> scanned_inodes;
   std::unordered_map<InodeNumber, SourceDirectory> directories;
   std::vector<InodeNumber> directory_order;  // Each follows its parent.
   std::unordered_map<InodeNumber, uint32_t> name_counts;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <future>
+#include <unordered_set>
 
 #include "common/thread/parallel_tasks.h"
 #include "tools/transfer/archive_stream.h"
@@ -39,6 +40,19 @@ struct EntryBatch {
     return {};
   }
 };
+
+// Returns the number of leading `files` that have no path in common.
+size_t count_independent_files(std::span<const LinkedFile> files) {
+  std::unordered_set<std::string_view> paths;
+  const auto is_known = [&](std::string_view path) { return paths.contains(path); };
+  for (size_t index = 0; index < files.size(); ++index) {
+    const LinkedFile& file = files[index];
+    if (is_known(file.entry.path) || std::ranges::any_of(file.link_paths, is_known)) return index;
+    paths.insert(file.entry.path);
+    paths.insert(file.link_paths.begin(), file.link_paths.end());
+  }
+  return files.size();
+}
 
 class Importer {
  public:
@@ -81,13 +95,22 @@ class Importer {
         return add_entry_path(entries[index].path, directories_.add_directory(entries[index]));
       }));
     }
+    // A later entry of the stream can replace an earlier one.
+    for (std::span<const LinkedFile> files = batch.files; !files.empty();) {
+      const size_t count = count_independent_files(files);
+      TRY(import_files(std::exchange(files, files.subspan(count)).first(count), thread_count));
+    }
+    return {};
+  }
+
+  Result<void> import_files(std::span<const LinkedFile> files, size_t thread_count) {
     // A replacement needs room for both versions, which one file at a time may still find.
     std::vector<const LinkedFile*> postponed_files;
-    TRY(run_parallel_tasks(batch.files.size(), thread_count, [&](size_t index) -> Result<void> {
-      Result<void> result = import_or_omit_file(batch.files[index]);
+    TRY(run_parallel_tasks(files.size(), thread_count, [&](size_t index) -> Result<void> {
+      Result<void> result = import_or_omit_file(files[index]);
       if (result || (result.error().code != ENOSPC && result.error().code != EFBIG)) return result;
       const std::lock_guard lock(mutex_);
-      postponed_files.push_back(&batch.files[index]);
+      postponed_files.push_back(&files[index]);
       return {};
     }));
     for (const LinkedFile* file : postponed_files)
