@@ -1,2 +1,1 @@
-add_test(NAME DefectPatches.Apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --check)
-set_tests_properties(DefectPatches.Apply PROPERTIES LABELS defects)
+poolfs_add_script_test(DefectPatches.Apply COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --check)

@@ -18,8 +18,9 @@ add_dependencies(fault_parts_test poolfs_fault)
 function(add_fault_scenario scenario variant)
   set(name FaultScenario.${scenario}/${variant})
   string(REPLACE "_" ";--" options "--transport=${variant}")
-  add_test(NAME ${name} COMMAND poolfs_fault run ${scenario} ${options} ${ARGN})
-  set_tests_properties(${name} PROPERTIES LABELS fault TIMEOUT 600 PROCESSORS 2)
+  poolfs_add_script_test(${name}
+                         COMMAND $<TARGET_FILE:poolfs_fault> run ${scenario} ${options} ${ARGN}
+                         PROPERTIES PROCESSORS 2)
 endfunction()
 
 foreach(transport mmap tcp)
@@ -30,7 +31,7 @@ foreach(transport mmap tcp)
   add_fault_scenario(random-faults ${transport} --hosts 48 --load 0.05 --seconds 60 --size 512M)
   # CTest starts the most costly tests first, so that they do not run alone at the end.
   set_tests_properties(FaultScenario.random-faults/${transport}
-                       FaultScenario.rename-steps/${transport} PROPERTIES COST 60)
+                       FaultScenario.rename-steps/${transport} PROPERTIES COST 300)
 endforeach()
 
 foreach(variant mmap tcp mmap_pin tcp_pin)
@@ -56,9 +57,8 @@ add_fault_scenario(server-faults tcp_replicas=2 --servers 2 ${small_cluster} --s
 add_fault_scenario(outage tcp_cache-tree --servers 2 ${small_cluster} --seconds 1)
 
 foreach(schedule host-network server-network replica-network replica-replacement)
-  add_test(NAME MachineFaults.${schedule}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/machine_faults.py $<TARGET_FILE:poolfs_cli>
-                   $<TARGET_FILE:poolfs_fault> ${schedule})
-  set_tests_properties(MachineFaults.${schedule} PROPERTIES LABELS fault TIMEOUT 600 PROCESSORS 4
-                                                            SKIP_RETURN_CODE 77)
+  poolfs_add_script_test(MachineFaults.${schedule}
+                         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/machine_faults.py
+                                 $<TARGET_FILE:poolfs_cli> $<TARGET_FILE:poolfs_fault> ${schedule}
+                         PROPERTIES PROCESSORS 4 COST 400)
 endforeach()

@@ -1,10 +1,10 @@
-# The checker reports a stall that no fault explains, so no other test may load the machine.
+# The checker reports a stall that no fault explains, so no other test may load the machine. These
+# are the last serial tests, and .ci/run waits for them before it starts the guests.
+math(EXPR cost "${serial_test_cost} - 1")
 foreach(name IN ITEMS mapped replicated)
-  add_test(NAME history/${name}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:poolfs_cli> ${name})
-  set_tests_properties(history/${name} PROPERTIES LABELS history TIMEOUT 600 RUN_SERIAL ON
-                                                  SKIP_RETURN_CODE 77)
+  poolfs_add_script_test(history/${name}
+                         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:poolfs_cli> ${name}
+                         PROPERTIES RUN_SERIAL ON COST ${cost})
 endforeach()
 
-add_test(NAME history/falsify COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-checker)
-set_tests_properties(history/falsify PROPERTIES LABELS history TIMEOUT 600)
+poolfs_add_script_test(history/falsify COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-checker)

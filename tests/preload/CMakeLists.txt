@@ -14,6 +14,6 @@ poolfs_add_test(preload_test)
 target_compile_definitions(preload_test PRIVATE SCENARIO_PROGRAM="$<TARGET_FILE:preload_scenario>")
 add_dependencies(preload_test poolfs_cli preload_scenario)
 
-add_test(NAME PreloadExportsEveryDescriptorFunction
-         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-functions $<TARGET_FILE:poolfs_preload>)
-set_tests_properties(PreloadExportsEveryDescriptorFunction PROPERTIES LABELS preload)
+poolfs_add_script_test(PreloadExportsEveryDescriptorFunction
+                       COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-functions
+                               $<TARGET_FILE:poolfs_preload>)

@@ -20,5 +20,5 @@ poolfs_add_test(simulation_test LIBRARIES poolfs_simulated_cluster)
 gtest_discover_tests(simulation_test TEST_SUFFIX /Executables
                      TEST_FILTER "-*RandomSimulationTest.*"
                      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-                     PROPERTIES LABELS simulation TIMEOUT 600
+                     PROPERTIES LABELS simulation TIMEOUT 610
                                 ENVIRONMENT POOLFS_SIMULATION_EXECUTABLES=1)

@@ -7,3 +7,5 @@ target_compile_definitions(poolfs_test_support
 target_link_libraries(poolfs_test_support PUBLIC poolfs_services GTest::gmock)
 # No test refers to this constructor.
 target_link_options(poolfs_test_support INTERFACE LINKER:--undefined=poolfs_register_fork_handlers)
+
+poolfs_add_script_test(support/check-isolation COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check-isolation)

@@ -36,7 +36,7 @@ Session::Session(std::filesystem::path mount, const ClientIdentity& identity)
       http_url_file_(identity.http_url_file),
       parameters_(load_parameters(identity.history_directory)),
       recorder_(identity),
-      random_(std::random_device{}()),
+      random_(draw_logged_seed(identity.history_directory, "client", identity.client)),
       next_value_(Value{identity.client} << kClientShift | 1),
       generations_(parameters_.token_count, kFirstGeneration),
       read_buffer_(kMaxObjectSize / sizeof(uint64_t) + 1) {}

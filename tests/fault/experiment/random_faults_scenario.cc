@@ -57,7 +57,8 @@ class Injector {
         cluster_(experiment.get_cluster()),
         index_(index),
         restart_mutex_(restart_mutex),
-        recorder_(experiment.open_fault_recorder()) {}
+        recorder_(experiment.open_fault_recorder()),
+        random_(draw_logged_seed(experiment.get_options().history_directory, "injector", index)) {}
 
   void inject_faults(const std::function<bool()>& should_continue) {
     while (should_continue()) {
@@ -160,7 +161,7 @@ class Injector {
   int index_;
   std::mutex& restart_mutex_;  // A new mount fails while the server is down.
   Recorder recorder_;
-  std::mt19937_64 random_{std::random_device{}()};
+  std::mt19937_64 random_;
 };
 
 }  // namespace

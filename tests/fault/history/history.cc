@@ -5,6 +5,7 @@
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <random>
 
 namespace poolfs::fault {
 
@@ -31,6 +32,14 @@ Parameters load_parameters(const std::filesystem::path& directory) {
     throw std::runtime_error(fmt::format("{}: cannot read parameters.json", directory.string()));
   }
   return nlohmann::json::parse(file).get<Parameters>();
+}
+
+uint32_t draw_logged_seed(const std::filesystem::path& directory, std::string_view role,
+                          int index) {
+  const uint32_t seed = std::random_device{}();
+  std::ofstream(directory / "seeds.log", std::ios::app)
+      << fmt::format("{} {}: {}\n", role, index, seed);
+  return seed;
 }
 
 History load_history(const std::filesystem::path& directory) {

@@ -36,5 +36,7 @@ std::filesystem::path get_event_file(const std::filesystem::path& directory, uin
 void save_parameters(const std::filesystem::path& directory, const Parameters& parameters);
 Parameters load_parameters(const std::filesystem::path& directory);
 History load_history(const std::filesystem::path& directory);
+// Returns a new random seed, and appends it to seeds.log in the history directory.
+uint32_t draw_logged_seed(const std::filesystem::path& directory, std::string_view role, int index);
 
 }  // namespace poolfs::fault
