@@ -65,6 +65,7 @@ remove_guests() {
   trap '' HUP INT TERM
   mapfile -t pids < <(jobs -p)
   { kill -KILL "${pids[@]}" || true; wait; } 2>/dev/null
+  [[ ! -v TEST_EVIDENCE_DIRECTORY ]] || cp "$work_directory"/*.log "$TEST_EVIDENCE_DIRECTORY" || true
   rm -rf "$work_directory"
 }
 
