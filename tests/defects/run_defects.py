@@ -1,11 +1,13 @@
 """Checks that the test which a defect patch names passes without the defect, and fails with it.
 
 A patch starts with a description and the lines "Target: <CMake target>" and "Test: <CTest name>".
+A test that times out has caught its defect only if the patch also has the line "Symptom: hang".
 Only the objects that depend on a patched file are compiled, into build/defects/PATCH/. They are
 linked with the other objects of build/release. JOBS limits the parallel processes.
 """
 
 import argparse
+import enum
 import json
 import os
 import re
@@ -23,10 +25,21 @@ BUILD_DIRECTORY = ROOT / "build/release"
 OUTPUT_DIRECTORY = ROOT / "build/defects"
 JOB_COUNT = int(os.environ.get("JOBS") or len(os.sched_getaffinity(0)))
 TEST_TIMEOUT_SECONDS = 600
-# A defect may hang its test. That gets this many seconds, plus 5 times its time without the defect.
-MIN_DEFECT_TIMEOUT_SECONDS = 45
+# An expected hang must last this many seconds, plus 5 times the test's time without the defect.
+MIN_HANG_SECONDS = 45
+RUN_ISOLATED = str(ROOT / "tests/support/run-isolated")
+# The patched copy of src/ is always new, and ccache would distrust its headers.
+CCACHE = ["env", f"CCACHE_BASEDIR={ROOT}",
+          "CCACHE_SLOPPINESS=include_file_ctime,include_file_mtime", "ccache"]
 
 job_slots = threading.Semaphore(JOB_COUNT)
+
+
+class Outcome(enum.Enum):
+    PASSED = "passes"
+    FAILED = "fails"
+    TIMED_OUT = "times out"
+    NOT_STARTED = "does not start"
 
 
 class Defect:
@@ -35,8 +48,12 @@ class Defect:
         self.text = path.read_text()
         self.target: str = re.findall(r"^Target: (.*)", self.text, re.M)[0]
         self.test_name: str = re.findall(r"^Test: (.*)", self.text, re.M)[0]
+        self.should_hang = "Symptom: hang" in self.text.splitlines()
         self.files = {ROOT / name for name in re.findall(r"^--- a/(\S+)", self.text, re.M)}
         self.directory = OUTPUT_DIRECTORY / self.name
+
+    def get_log_path(self, has_defect: bool) -> Path:
+        return OUTPUT_DIRECTORY / f"{self.name}{'' if has_defect else '.without'}.log"
 
     def apply_patch(self, directory: Path, *options: str) -> None:
         command = ["patch", "--batch", "--silent", "--strip=1", "--fuzz=0", "--forward",
@@ -83,9 +100,11 @@ class ReleaseBuild:
                                       for name in re.findall(r"^ +(.*src/.*)", block, re.M)}
             for block in run_build_command("ninja", "-t", "deps").split("\n\n")}
         self.test_seconds: dict[str, float] = {}
+        # CTest's commands have the form "run-isolated ... --timeout SECONDS PROGRAM ARGUMENT...".
         self.test_commands: dict[str, list[str]] = {
-            test["name"].split()[0]: test.get("command", [])
-            for test in json.loads(run_build_command("ctest", "--show-only=json-v1"))["tests"]}
+            test["name"]: test["command"][test["command"].index("--timeout") + 2:]
+            for test in json.loads(run_build_command("ctest", "--show-only=json-v1"))["tests"]
+            if RUN_ISOLATED in test.get("command", [])}
 
     def is_linked(self, object_path: str, target: str) -> bool:
         library = "/lib" + re.findall(r"CMakeFiles/(.*?)\.dir/", object_path)[0] + ".a"
@@ -102,12 +121,13 @@ class ReleaseBuild:
                    if defect.files & self.sources_by_object.get(path, set())
                    and any(self.is_linked(path, target) for target in targets)]
         # A header has up to a hundred dependents, and optimization doubles their compile time.
-        options = ["-w", "-g0"] + (["-O0"] if len(objects) > 10 else [])
+        # A test that is merely slow must not look like an expected hang.
+        options = ["-w", "-g0"] + (["-O0"] if len(objects) > 10 and not defect.should_hang else [])
 
         def compile_object(path: str) -> str:
             command = [argument.replace(f"{ROOT}/src", f"{defect.directory}/src")
                        for argument in self.compile_commands[path]]
-            return run_with_output_path(command + options, defect.directory / path)
+            return run_with_output_path(CCACHE + command + options, defect.directory / path)
 
         with ThreadPoolExecutor(JOB_COUNT) as executor:
             new_objects = dict(zip(objects, executor.map(compile_object, objects)))
@@ -122,26 +142,40 @@ class ReleaseBuild:
                                                  defect.directory / name))
         return programs
 
-    def run_test(self, defect: Defect, has_defect: bool) -> bool:
-        """Returns True if the test that `defect` names passes."""
-        if not self.test_commands.get(defect.test_name):
+    def run_test(self, defect: Defect, has_defect: bool) -> Outcome:
+        if defect.test_name not in self.test_commands:
             sys.exit(f"{defect.name}.patch: there is no test {defect.test_name}")
         program, *arguments = self.test_commands[defect.test_name]
-        poolfs = str(BUILD_DIRECTORY / "poolfs")
-        timeout: float = TEST_TIMEOUT_SECONDS
+        environment = {**os.environ, "POOLFS_BINARY": str(BUILD_DIRECTORY / "poolfs")}
+        timeout = TEST_TIMEOUT_SECONDS
         if has_defect:
-            timeout = MIN_DEFECT_TIMEOUT_SECONDS + 5 * self.test_seconds[defect.test_name]
-            program, poolfs = self.build_defect(defect)
-        log_path = OUTPUT_DIRECTORY / f"{defect.name}{'' if has_defect else '.without'}.log"
+            program, environment["POOLFS_BINARY"] = self.build_defect(defect)
+            # The evidence of an intended failure is removed with the build.
+            environment["FAILURE_DIRECTORY"] = str(defect.directory)
+            if defect.should_hang:
+                timeout = MIN_HANG_SECONDS + round(5 * self.test_seconds[defect.test_name])
+        log_path = defect.get_log_path(has_defect)
         with job_slots, log_path.open("w") as log:
             start_time = time.monotonic()
-            result = subprocess.run(
-                ["timeout", "--signal=KILL", str(timeout), program, *arguments],
-                cwd=OUTPUT_DIRECTORY, env={**os.environ, "POOLFS_BINARY": poolfs},
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-        self.test_seconds.setdefault(defect.test_name, time.monotonic() - start_time)
+            status = subprocess.run(
+                ["timeout", "--signal=KILL", str(timeout + 10), RUN_ISOLATED, "--name", defect.name,
+                 "--timeout", str(timeout), program, *arguments], cwd=OUTPUT_DIRECTORY,
+                env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log).returncode
+            duration = time.monotonic() - start_time
+        self.test_seconds.setdefault(defect.test_name, duration)
         shutil.rmtree(defect.directory, ignore_errors=True)
-        return result.returncode == 0
+        if duration >= timeout:
+            return Outcome.TIMED_OUT
+        if status in (126, 127):
+            return Outcome.NOT_STARTED
+        return Outcome.PASSED if status == 0 else Outcome.FAILED
+
+
+def report_failure(defect: Defect, has_defect: bool, outcome: Outcome) -> None:
+    output = defect.get_log_path(has_defect).read_text(errors="replace")
+    condition = "with" if has_defect else "without"
+    print(f"{output}FAILED {defect.name}: {defect.test_name} {outcome.value} {condition} the "
+          "defect\n", end="", flush=True)
 
 
 def main() -> int:
@@ -159,21 +193,26 @@ def main() -> int:
     build = ReleaseBuild({"poolfs_cli"} | {defect.target for defect in defects})
     OUTPUT_DIRECTORY.mkdir(exist_ok=True)
 
-    def check_without_defect(defect: Defect) -> None:
-        if not build.run_test(defect, has_defect=False):
-            sys.exit(f"{defect.test_name} fails without a defect: "
-                     f"see {defect.directory}.without.log")
+    def check_without_defect(defect: Defect) -> bool:
+        outcome = build.run_test(defect, has_defect=False)
+        if outcome != Outcome.PASSED:
+            report_failure(defect, False, outcome)
+        return outcome == Outcome.PASSED
 
     def check_with_defect(defect: Defect) -> bool:
-        is_caught = not build.run_test(defect, has_defect=True)
-        verdict = "caught" if is_caught else "MISSED"
-        print(f"{verdict}  {defect.name:48} {defect.test_name}\n", end="", flush=True)
-        return is_caught
+        outcome = build.run_test(defect, has_defect=True)
+        if outcome == Outcome.FAILED or (outcome == Outcome.TIMED_OUT and defect.should_hang):
+            print(f"caught  {defect.name:48} {defect.test_name}\n", end="", flush=True)
+            return True
+        report_failure(defect, True, outcome)
+        return False
 
     with ThreadPoolExecutor(JOB_COUNT) as executor:
-        one_per_test = {defect.test_name: defect for defect in defects}.values()
-        list(executor.map(check_without_defect, one_per_test))
-        caught_count = sum(executor.map(check_with_defect, defects))
+        one_per_test = {defect.test_name: defect for defect in defects}
+        has_passed = dict(zip(one_per_test,
+                              executor.map(check_without_defect, one_per_test.values())))
+        caught_count = sum(executor.map(
+            check_with_defect, [defect for defect in defects if has_passed[defect.test_name]]))
     print(f"{caught_count} of {len(defects)} defects caught; the logs are in {OUTPUT_DIRECTORY}")
     return 0 if caught_count == len(defects) else 1
 
