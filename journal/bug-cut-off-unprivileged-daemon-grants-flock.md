@@ -1,4 +1,4 @@
-# A cut-off daemon that is not root granted the `flock` of a directory without a path (partly open)
+# A cut-off daemon that is not root granted the `flock` of a directory without a path
 
 **Who found it.** Independent testing of the mount. It was a regression of [the open during an outage](bug-newly-opened-directory-grants-flock-in-outage.md).
 
@@ -16,6 +16,7 @@ It does not wait for that call, whose thread may be waiting for the pool.
 
 **Test.** `tests/regressions/access/cut_off_unprivileged_daemon_grants_flock.py`.
 
-**Still open.** Both opens fail if the outage begins, or the path is lost, within that second. Earlier versions do the same.
-`access/cut_off_daemon_grants_flock_of_newly_covered_directory.py` is expected to fail.
-By reading, the fallback also has no effect while its thread waits for the pool in the open of another directory.
+**What that missed.** Both opens failed if the outage began, or the path was lost, within that second: `access/cut_off_daemon_grants_flock_of_newly_covered_directory`.
+By reading, the fallback also had no effect while its thread waited for the pool in the open of another directory.
+
+**Final fix.** Both opens are gone. Such a daemon [has the descriptor before it answers the OPENDIR](private-mount.md).

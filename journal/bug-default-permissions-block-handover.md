@@ -8,7 +8,7 @@
 
 **Fix.** From Linux 6.16 on, a daemon that cannot open the file only [invalidates its pages](bug-detached-mount-keeps-mapping-lock.md).
 
-**Open** for directories, whose handover needs a descriptor, and for files on older kernels. `CAP_DAC_READ_SEARCH` should avoid both. These were considered, and not built:
+**Open** for files on older kernels, and at first for directories, whose handover needs a descriptor. `CAP_DAC_READ_SEARCH` should avoid both. These were considered, and not built:
 
 | Option | Objection |
 |---|---|
@@ -18,4 +18,6 @@
 | Open the directory at each OPENDIR, while it is readable | Every listing could [make an unmount fail](bug-unmount-after-directory-close-gives-ebusy.md) |
 | Open it just before a reply gives the kernel an unreadable mode | Each LOOKUP, GETATTR and SETATTR could then wait for the daemon's own open, and an OPENDIR in flight would be missed |
 
-**Test.** `access/unreadable_file_is_never_handed_over`, and `access/unreadable_directory_is_never_handed_over`, an expected failure.
+**Test.** `access/unreadable_file_is_never_handed_over`, and `access/unreadable_directory_is_never_handed_over`.
+
+**Later fix for directories.** With a [private mount](private-mount.md), the open at each OPENDIR makes no unmount fail, so the daemon does that.

@@ -17,7 +17,7 @@ through the daemon's own thread, so that calls stalled for 2 s and an `open` gav
 **Attempt, undone.** The next round of testing found that this keeps a closed directory's lock for up to 133 ms. Remote hosts then waited in the RELEASEDIR again, since their queues start with three entries.
 The round after that filled those by closing 40 directories, and `open` gave ETIMEDOUT. That is worse, because `close` never waited for the release.
 
-**Cost.** Such a directory is released after the next poll of all open ones. `mount/closed_directory_stays_locked` is the expected failure.
+**Cost.** Such a directory was released after the next poll of all open ones, [until that needed no thread of the daemon](bug-closed-directory-stays-locked.md).
 
 **Test.** `mount/io_uring_close_of_directory_keeps_mount_busy` uses `MNT_EXPIRE`, which shows any use of the mount without a race. It failed in 5 of 5 runs before the fix. It has a mapped pool, so only the original test covers a remote host's queues.
 `operations/io_uring_close_of_directory_strands_request` and `mount/io_uring_close_of_many_directories_fails_open` have the stall.

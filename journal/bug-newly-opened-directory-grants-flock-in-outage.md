@@ -29,3 +29,5 @@ This fix also removed the open in advance, which [was a mistake](bug-cut-off-unp
 - The daemon can create no thread for its own requests.
 - It lacks `CAP_DAC_READ_SEARCH`, and either [may not read the directory](bug-default-permissions-block-handover.md), or no path leads there and the
   opening thread has ended or cannot be traced.
+
+Only root still opens in the outage. Any other daemon now [opens before it answers the OPENDIR](private-mount.md), which ends the second case.

@@ -1,4 +1,4 @@
-# An unmount just after closing a directory gives EBUSY (open)
+# An unmount just after closing a directory gives EBUSY
 
 **Who found it.** Independent testing of the mount. It is a regression of [the proxy lock in an outage](bug-cut-off-host-grants-directory-flock.md).
 
@@ -11,9 +11,9 @@ real one. The daemon closes it at the RELEASEDIR, for which `close` does not wai
 **Attempt, undone (44dcc84).** The daemon [opened the directory only during the outage](bug-newly-opened-directory-grants-flock-in-outage.md). The script passed,
 but [two hosts held one lock](bug-cut-off-unprivileged-daemon-grants-flock.md) if no path led to the directory. That is worse than an error that a repeated call avoids.
 
-**Not tried.** A child process in its own user and mount namespaces could clone the mount, where the system permits those.
-
-**Test.** `tests/regressions/access/unmount_after_directory_close_gives_ebusy.py`, which is expected to fail.
+**Test.** `tests/regressions/access/unmount_after_directory_close_gives_ebusy.py`.
 
 Such a daemon also has a descriptor of a directory that another host has had open at the same time, as it has in version 1.1. Independent testing got EBUSY from that in 30 of 30 unmounts: `access/unmount_after_close_of_shared_directory_gives_ebusy`.
 Closing it after each time slice would not help during the other host's slices, and the next handover would then depend on a new open.
+
+**Fix.** The descriptor is in a [private mount](private-mount.md). Both scripts pass. Without user namespaces the error remains.

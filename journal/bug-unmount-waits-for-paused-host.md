@@ -12,4 +12,4 @@
 
 **Test.** `mount/unmount_waits_for_paused_host`, and its `--variant sigterm`.
 
-**Still open.** Independent testing confirmed that a daemon that is not root gives EBUSY for `umount` meanwhile, since the descriptor is on its own mount. SIGTERM works. No fix was tried. `tests/regressions/access/unprivileged_unmount_waits_for_paused_host.py` is the expected failure.
+**Without root,** the descriptor was on the mount itself, so `umount` gave EBUSY meanwhile: `access/unprivileged_unmount_waits_for_paused_host`. It is now in a [private mount](private-mount.md), if the system permits user namespaces.

@@ -8,9 +8,12 @@
 #include <filesystem>
 
 #include "common/os/file_descriptor.h"
+#include "frontend/caller/caller_inspection.h"
 
 namespace poolfs {
 namespace {
+
+constexpr std::chrono::seconds kTimeout{5};
 
 std::vector<FileDescriptor> open_directories(uint32_t thread_id, dev_t device_number) {
   const std::string prefix = fmt::format("/proc/{}/", thread_id);
@@ -36,8 +39,25 @@ std::vector<FileDescriptor> open_directories(uint32_t thread_id, dev_t device_nu
 }  // namespace
 
 Result<ThreadDirectories> ThreadDirectories::open(uint32_t thread_id, dev_t device_number) {
-  return ThreadDirectories(
-      TRY(BorrowedDescriptors::open([=] { return open_directories(thread_id, device_number); })));
+  ThreadDirectories result;
+  const auto promise = std::make_shared<std::promise<std::vector<std::string>>>();
+  auto future = promise->get_future();
+  TRY(InspectionTask::start([=, end = result.end_.get_future().share()] {
+    const std::vector<FileDescriptor> directories = open_directories(thread_id, device_number);
+    std::vector<std::string> links;
+    links.reserve(directories.size());
+    for (const FileDescriptor& directory : directories) {
+      links.push_back(fmt::format("/proc/self/task/{}/fd/{}", gettid(), directory.get()));
+    }
+    promise->set_value(std::move(links));
+    end.wait();
+  }));
+  if (future.wait_for(kTimeout) != std::future_status::ready) {
+    return make_error(ETIMEDOUT, "cannot read the descriptors of thread {} within {} s", thread_id,
+                      kTimeout.count());
+  }
+  result.links_ = future.get();
+  return result;
 }
 
 }  // namespace poolfs

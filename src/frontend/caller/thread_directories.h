@@ -2,10 +2,11 @@
 
 #include <sys/types.h>
 
+#include <future>
 #include <string>
 #include <vector>
 
-#include "frontend/caller/borrowed_descriptors.h"
+#include "common/result.h"
 
 namespace poolfs {
 
@@ -19,13 +20,11 @@ class ThreadDirectories {
 
   // Links in /proc that last as long as this object. Unlike a name, such a link leads to its
   // directory even if that is removed or a mount covers it.
-  const std::vector<std::string>& get_links() const { return descriptors_.get_links(); }
+  const std::vector<std::string>& get_links() const { return links_; }
 
  private:
-  explicit ThreadDirectories(BorrowedDescriptors descriptors)
-      : descriptors_(std::move(descriptors)) {}
-
-  BorrowedDescriptors descriptors_;
+  std::vector<std::string> links_;
+  std::promise<void> end_;  // Its destruction ends the inspection.
 };
 
 }  // namespace poolfs

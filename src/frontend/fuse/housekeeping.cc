@@ -82,6 +82,13 @@ void PoolHandler::drop_idle_nodes(size_t& busy_node_count) {
   busy_node_count = idle_nodes.size();
 }
 
+void PoolHandler::run_unmount_detection(const std::stop_token& stop_token) {
+  const auto has_open_handle = [this] {
+    return !handles_.select_handles([](const Handle&) { return true; }).empty();
+  };
+  client_.get_private_mount().close_after_unmount(has_open_handle, stop_token);
+}
+
 void PoolHandler::run_mapping_updates(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-mappings");
   const PrepareWait prepare_wait = [&] { return stop_token; };

@@ -157,7 +157,8 @@ Reply PoolHandler::handle_request(Request& request) {
   // consume the state that the call's LOOKUP has left for the next one.
   if (header.opcode == FUSE_GETXATTR && is_unsupported_attribute_query(request))
     return make_error(EOPNOTSUPP);
-  if (client_.is_outage_thread(header.pid)) return answer_outage_thread(request);
+  if (client_.get_directory_opener().is_outage_thread(header.pid))
+    return answer_outage_thread(request);
   const UrgentScope urgent_scope(holds_directory_lock(header.opcode));
   RequestContext context{request, make_caller(request), nodes_.get_info(header.nodeid),
                          CachedSize::Clock::now(), paths_.get_known_version()};
@@ -360,7 +361,7 @@ Reply PoolHandler::route_call(const RequestContext& context) {
 
 void PoolHandler::forget_nodes(Request& request) {
   const auto forget_node = [this](uint64_t node_id, uint64_t lookup_count) {
-    if (node_id == LoopbackClient::kNodeDirectoryId) node_directory_lookup_count_ -= lookup_count;
+    if (node_id == kNodeDirectoryId) node_directory_lookup_count_ -= lookup_count;
     const auto inode = anonymous_lookups_.is_empty()
                            ? std::nullopt
                            : std::optional(nodes_.get_info(node_id).inode);

@@ -83,6 +83,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   // housekeeping.cc
   void run_housekeeping(const std::stop_token& stop_token);
   void drop_idle_nodes(size_t& busy_node_count);
+  void run_unmount_detection(const std::stop_token& stop_token);
   void run_mapping_updates(const std::stop_token& stop_token);
   void run_kernel_updates(const std::stop_token& stop_token);
   Result<void> update_open_file(FileNode& file, const std::stop_token& stop_token);
@@ -244,6 +245,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   const size_t max_idle_node_count_;
   std::jthread housekeeping_thread_;
   std::jthread update_thread_;
+  std::jthread unmount_thread_{std::bind_front(&PoolHandler::run_unmount_detection, this)};
   std::jthread mapping_thread_{std::bind_front(&PoolHandler::run_mapping_updates, this)};
 };
 

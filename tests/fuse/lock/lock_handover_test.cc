@@ -57,8 +57,7 @@ TEST_P(FailedLockTest, FailedRequestLeavesOnlyTheEarlierLocks) {
   // The daemon cannot give the kernel a new size while this lookup is blocked.
   std::promise<void> process_end;
   observed_->set_hook(
-      FUSE_LOOKUP,
-      std::string(NAME_MAX, '.') + std::to_string(fuse::LoopbackClient::kNodeDirectoryId),
+      FUSE_LOOKUP, std::string(NAME_MAX, '.') + std::to_string(fuse::kNodeDirectoryId),
       [future = process_end.get_future().share()] { future.wait(); },
       ObservedMount::HookTime::kBeforeReply);
   const auto find_failed_step = [&] {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include "common/thread/interruptible_sleep.h"
 #include "fs/mount_support.h"
@@ -10,17 +9,31 @@
 namespace poolfs::fuse {
 namespace {
 
+using enum ProxyLock::Reason;
+
 constexpr std::chrono::milliseconds kWaitingPollInterval{10};
 // A host keeps a lock that it has taken, and stays away from one that it has yielded, this long.
 constexpr std::chrono::milliseconds kHoldTime{100};
-// A listing ends sooner, and so causes no open by the daemon.
-constexpr std::chrono::seconds kDescriptorOpenDelay{1};
 constexpr int kMaxOpenAttemptCount = 64;
 // Limits an open's wait for the pool lock, which a program or a paused host can keep for long.
 constexpr std::chrono::seconds kPoolLockTimeout{2};
 
 bool is_transient(const Error& error) {
   return error.is_outage || error.code == EINTR || error.code == ETIMEDOUT || error.code == ESTALE;
+}
+
+Result<void> refuse_open(InodeNumber inode, const Error& error) {
+  spdlog::warn(
+      "the open of directory {} fails, since its flock() would not exclude other hosts: {}",
+      to_integer(inode), describe_error(error));
+  return make_error(ENOLCK);
+}
+
+// Sets `flag` until the result is destroyed.
+auto set_scoped_flag(std::atomic<bool>& flag) {
+  flag = true;
+  const auto clear_flag = [](std::atomic<bool>* pointer) { *pointer = false; };
+  return std::unique_ptr<std::atomic<bool>, decltype(clear_flag)>(&flag);
 }
 
 }  // namespace
@@ -34,6 +47,8 @@ DirectoryLocks::DirectoryLocks(FileSystem& file_system, LoopbackClient& client,
       paths_(paths),
       file_cache_(file_cache),
       polling_thread_([this](const std::stop_token& token) { run_polling(token); }) {
+  // After a failure, the next close tries again.
+  std::ignore = descriptor_closer_.reserve_threads(1);
   if (file_system_.is_remote()) {
     outage_thread_ =
         std::jthread([this](const std::stop_token& token) { run_outage_locking(token); });
@@ -73,33 +88,30 @@ Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber 
                                               const PrepareWait& prepare_wait) {
   if (!directory.has_proxy_lock) directory.is_releasing = false;
   if (!directory.file) directory.file = TRY(file_system_.open(caller, inode, O_PATH));
-  directory.serial_number = directory.file->get_initial_attributes().serial_number;
   if (directory.has_proxy_lock) return {};
   TRY(reopen_if_broken(directory, caller));
-  if (!directory.has_pool_lock && !directory.has_descriptor && !directory.queue) {
+  if (!DirectoryOpener::can_open_any_node() && !directory.proxy_lock.has_descriptor())
+    TRY(open_before_reply(directory, {.stop_token = prepare_wait()}));
+  if (!directory.has_pool_lock && !directory.queue) {
     const auto is_held = LockQueue::try_lock_in_order(
         *directory.file, directory.make_lock(LockType::kExclusive), caller.stop_token);
     if (!is_held && is_held.error().is_outage) return tl::make_unexpected(is_held.error());
     if (is_held.value_or(false)) {
       directory.record_pool_lock(true);
-      directory.is_lockable = file_cache_.synchronize_all_pages(prepare_wait).has_value();
+      directory.is_lockable = synchronize_pages(directory, prepare_wait).has_value();
     }
   }
   if (directory.is_lockable) return {};
   Result<void> result = take_proxy_lock(directory, {.stop_token = prepare_wait()});
   wake_polling_thread();
   if (result || is_transient(result.error())) return result;
-  // With ENOENT the directory has been removed. With EWOULDBLOCK a program has locked it, or the
-  // outage lock is held.
+  // With ENOENT the directory has been removed. With EWOULDBLOCK a program has locked it.
   if (directory.has_pool_lock || result.error().code == ENOENT ||
       result.error().code == EWOULDBLOCK) {
     return {};
   }
   if (result.error().code == EPERM) return result;
-  spdlog::warn(
-      "the open of directory {} fails, since its flock() would not exclude other hosts: {}",
-      to_integer(inode), describe_error(result.error()));
-  return make_error(ENOLCK);
+  return refuse_open(inode, result.error());
 }
 
 void DirectoryLocks::wake_polling_thread() {
@@ -118,12 +130,12 @@ void DirectoryLocks::remove_handle(uint64_t node_id, const PrepareWait& prepare_
   // A RELEASEDIR must not wait for a write-back, since it occupies one of the slots that WRITEs
   // need. Nor may it wait for the LoopbackClient, whose request can be queued behind its io_uring
   // entry. The polling thread releases such a directory.
-  const std::unique_lock lock(directory->mutex, std::try_to_lock);
-  if (!lock || directory->has_descriptor || directory->may_have_outage_lock ||
-      (directory->has_pool_lock && file_cache_.has_mappings())) {
+  std::unique_lock lock(directory->mutex, std::try_to_lock);
+  while (!lock && !directory->is_waiting_for_kernel && !is_stopped_or_aborted(prepare_wait()))
+    std::ignore = lock.try_lock_for(std::chrono::milliseconds(1));
+  if (!lock || (directory->has_pool_lock && file_cache_.has_mappings()))
     return wake_polling_thread();
-  }
-  release_if_unused(*directory, prepare_wait);
+  release_if_unused(*directory);
 }
 
 bool DirectoryLocks::is_unused(const Directory& directory) {
@@ -132,13 +144,13 @@ bool DirectoryLocks::is_unused(const Directory& directory) {
 }
 
 // The entry stays until its locks are gone, so that a new handle does not conflict with them.
-void DirectoryLocks::release_if_unused(Directory& directory, const PrepareWait& prepare_wait) {
-  if (!is_unused(directory) || !release_outage_lock(directory, prepare_wait)) return;
-  if (std::exchange(directory.has_descriptor, false)) {
-    std::ignore = client_.close_directory(directory.get_key(), prepare_wait());
+void DirectoryLocks::release_if_unused(Directory& directory) {
+  if (!is_unused(directory)) return;
+  if (FileDescriptor descriptor = directory.proxy_lock.take_descriptor(); descriptor.is_valid()) {
+    descriptor_closer_.post_task(
+        [owner = std::make_shared<FileDescriptor>(std::move(descriptor))] { owner->reset(); });
   }
-  directory.has_proxy_lock = directory.is_proxy_lock_queued = false;
-  directory.is_prepared_for_outage = false;
+  directory.has_proxy_lock = false;
   directory.close_file();
   const std::scoped_lock table_lock(mutex_);
   if (const auto current = directories_.find(directory.node_id);
@@ -153,6 +165,11 @@ void DirectoryLocks::Directory::close_file() {
   queue.reset();
   file.reset();
   has_pool_lock = is_lockable = is_releasing = false;
+}
+
+void DirectoryLocks::Directory::release_proxy_lock() {
+  has_proxy_lock = false;
+  proxy_lock.unlock(kNoPoolLock);
 }
 
 void DirectoryLocks::Directory::record_pool_lock(bool is_held) {
@@ -170,13 +187,24 @@ Result<void> DirectoryLocks::reopen_if_broken(Directory& directory, const Caller
   return {};
 }
 
+Result<void> DirectoryLocks::open_at_path(Directory& directory, const DirectoryPath& path,
+                                          const Caller& caller) {
+  const auto waiting_scope = set_scoped_flag(directory.is_waiting_for_kernel);
+  const DirectoryOpener::Target target{directory.node_id,
+                                       directory.file->get_initial_attributes().serial_number,
+                                       directory.opener_thread_id};
+  DeadlockTimer timer = client_.start_timer(caller.stop_token);
+  directory.proxy_lock.set_descriptor(
+      TRY(client_.get_directory_opener().open_directory(target, path, timer)));
+  return {};
+}
+
 // Fails with ENOENT only if no path leads to the directory.
 Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const Caller& caller) {
   const auto open_path = [&](const DirectoryPath& path) {
-    directory.has_descriptor = true;
-    return client_.open_directory(directory.get_key(), path, directory.serial_number,
-                                  directory.node_id, directory.opener_thread_id, caller.stop_token);
+    return open_at_path(directory, path, caller);
   };
+  if (DirectoryOpener::can_open_any_node()) return open_path({});
   for (int attempt_count = 0; attempt_count < kMaxOpenAttemptCount; ++attempt_count) {
     const uint64_t version = TRY(MountSupport::get_directory_rename_version(file_system_, caller));
     const Result<DirectoryPath> path = paths_.find_path(caller, directory.node_id);
@@ -194,42 +222,35 @@ Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const C
                     kMaxOpenAttemptCount);
 }
 
-Result<void> DirectoryLocks::prepare_for_outage(Directory& directory, const Caller& caller) {
-  if (!file_system_.is_remote() || directory.is_prepared_for_outage ||
-      Clock::now() < directory.open_time + kDescriptorOpenDelay) {
-    return {};
+// The OPENDIR has just verified the names in the mirror, which saves the accesses of find_path().
+Result<void> DirectoryLocks::open_before_reply(Directory& directory, const Caller& caller) {
+  DirectoryPath path;
+  for (const DentryMirror::Link& link : mirror_.copy_chain(directory.node_id)) {
+    if (link.node_id != FUSE_ROOT_ID) path.insert(path.begin(), link.name);
   }
-  Result<void> result = open_proxy_descriptor(directory, caller);
-  directory.is_prepared_for_outage = result || !is_transient(result.error());
-  return result;
+  Result<void> result = open_at_path(directory, path, caller);
+  if (!result && !is_wait_error(result.error())) result = open_proxy_descriptor(directory, caller);
+  // A mapped pool has no outage, so its lock is sufficient.
+  if (result || !file_system_.is_remote()) return {};
+  if (is_transient(result.error())) return result;
+  // The directory has been removed, or its path leads to another node. The kernel repeats the call.
+  if (result.error().code == ENOENT || result.error().code == EPERM) return make_error(ESTALE);
+  return refuse_open(directory.file->get_initial_attributes().inode, result.error());
 }
 
 Result<void> DirectoryLocks::take_proxy_lock(Directory& directory, const Caller& caller) {
   if (directory.has_proxy_lock) return {};
-  const auto lock_descriptor = [&] {
-    return client_.lock_directory(directory.get_key(), LOCK_EX, caller.stop_token);
-  };
-  Result<void> result = lock_descriptor();
-  if (!result && result.error().code == EBADF) {
-    result = open_proxy_descriptor(directory, caller).and_then(lock_descriptor);
-  }
-  directory.has_proxy_lock = result.has_value();
-  directory.is_proxy_lock_queued = !result && result.error().code == EWOULDBLOCK;
-  // A call whose wait has ended still takes effect.
-  if (result || is_transient(result.error())) directory.is_lockable = false;
-  return result;
+  if (!directory.proxy_lock.has_descriptor()) TRY(open_proxy_descriptor(directory, caller));
+  TRY(directory.proxy_lock.try_lock(kNoPoolLock));
+  directory.has_proxy_lock = true;
+  directory.is_lockable = false;
+  return {};
 }
 
-Result<void> DirectoryLocks::release_outage_lock(Directory& directory,
-                                                 const PrepareWait& prepare_wait) {
-  const auto lock = TRY(lock_mutex(directory.outage_mutex, prepare_wait));
-  if (!directory.may_have_outage_lock) return {};
-  // With `has_proxy_lock`, the lock of that descriptor is the proxy lock by now.
-  if (std::exchange(directory.fallback_lock_result, {}).valid() && !directory.has_proxy_lock)
-    std::ignore = client_.lock_directory(directory.get_key(), LOCK_UN, prepare_wait());
-  TRY(client_.close_outage_directory(directory.get_key(), prepare_wait()));
-  directory.may_have_outage_lock = false;
-  return {};
+Result<void> DirectoryLocks::synchronize_pages(Directory& directory,
+                                               const PrepareWait& prepare_wait) {
+  const auto waiting_scope = set_scoped_flag(directory.is_waiting_for_kernel);
+  return file_cache_.synchronize_all_pages(prepare_wait);
 }
 
 Result<void> DirectoryLocks::poll_pool_lock(Directory& directory, const Caller& caller) {
@@ -251,22 +272,17 @@ Result<void> DirectoryLocks::poll_pool_lock(Directory& directory, const Caller& 
 Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& caller) {
   const PrepareWait prepare_wait = [&] { return caller.stop_token; };
   directory.is_releasing = directory.has_pool_lock && is_unused(directory);
-  if (!directory.has_pool_lock) release_if_unused(directory, prepare_wait);
+  if (!directory.has_pool_lock) release_if_unused(directory);
   if (directory.is_releasing || !directory.file || Clock::now() < directory.next_change_time)
     return {};
-  const auto release_proxy_lock = [&] {
-    directory.has_proxy_lock = directory.is_proxy_lock_queued = false;
-    // This fails only without a descriptor, or after a wait that the call outlasts.
-    std::ignore = client_.lock_directory(directory.get_key(), LOCK_UN, caller.stop_token);
-  };
   const Clock::time_point start_time = Clock::now();
   if (!directory.queue) {
     const Result<void> result = reopen_if_broken(directory, caller);
     // The directory was freed while this host was fenced, so no other host has it open.
     if (!result && result.error().code == ESTALE) {
       directory.confirmation_time = start_time;
-      release_proxy_lock();
-      TRY(release_outage_lock(directory, prepare_wait));
+      directory.release_proxy_lock();
+      directory.proxy_lock.unlock(kOutage);
     }
     TRY(result);
     directory.confirmation_time = start_time;
@@ -278,14 +294,15 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
     directory.confirmation_time = start_time;
     if (!directory.has_pool_lock) return {};
   } else if (!TRY(LockQueue::has_queued_waiter(*directory.file, caller.stop_token))) {
-    if (directory.is_proxy_lock_queued && directory.is_lockable) release_proxy_lock();
+    // No other host waits any more, so this ends a wait in the kernel's queue.
+    if (directory.is_lockable) directory.release_proxy_lock();
   } else if (take_proxy_lock(directory, caller)) {
     directory.is_releasing = true;
     return {};
   }
-  if (directory.may_have_outage_lock) directory.is_lockable = false;
-  if (directory.is_lockable) return prepare_for_outage(directory, caller);
-  TRY(file_cache_.synchronize_all_pages(prepare_wait));
+  if (directory.proxy_lock.has_reason(kOutage)) directory.is_lockable = false;
+  if (directory.is_lockable) return {};
+  TRY(synchronize_pages(directory, prepare_wait));
   // An outage or a pause before or during this poll may have outlasted the lease.
   if (const Clock::time_point check_time = Clock::now();
       directory.is_lease_unconfirmed.exchange(false) ||
@@ -298,58 +315,56 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
     if (!directory.has_pool_lock) return {};
     directory.confirmation_time = check_time;
   }
-  release_proxy_lock();
+  directory.release_proxy_lock();
+  directory.proxy_lock.unlock(kOutage);
   directory.is_lockable = true;
   directory.record_pool_lock(true);
-  return release_outage_lock(directory, prepare_wait);
+  return {};
 }
 
 void DirectoryLocks::finish_release(Directory& directory, const Caller& caller) {
   if (!directory.is_releasing) return;
-  release_if_unused(directory, [&] { return caller.stop_token; });
+  release_if_unused(directory);
   if (!directory.has_proxy_lock) return;
   // After an outage the release takes effect later, and the proxy lock makes either outcome safe.
   directory.record_pool_lock(false);
   std::ignore = directory.file->set_lock(caller, directory.make_lock(LockType::kUnlock), false);
 }
 
-std::vector<std::shared_ptr<DirectoryLocks::Directory>> DirectoryLocks::copy_directories() {
-  std::vector<std::shared_ptr<Directory>> directories;
+DirectoryLocks::DirectoryList DirectoryLocks::copy_directories() {
+  DirectoryList directories;
   const std::scoped_lock lock(mutex_);
   for (const auto& [node_id, directory] : directories_) directories.push_back(directory);
   return directories;
 }
 
-void DirectoryLocks::take_outage_lock(Directory& directory, const std::stop_token& stop_token) {
-  const std::scoped_lock lock(directory.outage_mutex);
-  if (directory.has_proxy_lock || is_unused(directory)) return;
-  DirectoryPath path;
-  for (const DentryMirror::Link& link : mirror_.copy_chain(directory.node_id)) {
-    if (link.node_id != FUSE_ROOT_ID) path.insert(path.begin(), link.name);
-  }
-  directory.may_have_outage_lock = true;
+// The table's mutex keeps a lock from outlasting release_if_unused().
+void DirectoryLocks::take_outage_lock(Directory& directory, FileDescriptor descriptor) {
+  const std::scoped_lock lock(mutex_);
+  if (directory.handle_count == 0) return;
+  directory.proxy_lock.set_descriptor(std::move(descriptor));
   // After a failure, the next round tries again.
-  const Result<void> result =
-      client_.lock_directory_in_outage(directory.get_key(), path, directory.serial_number,
-                                       directory.node_id, directory.opener_thread_id, stop_token);
-  if (result || result.error().code == EWOULDBLOCK) return;
-  // The call can be queued behind one that waits for the pool, and must delay no other directory.
-  if (auto& fallback = directory.fallback_lock_result;
-      !fallback.valid() ||
-      fallback.wait_for(Clock::duration::zero()) == std::future_status::ready) {
-    fallback = client_.start_locking_directory(directory.get_key());
-  }
+  std::ignore = directory.proxy_lock.try_lock(kOutage);
 }
 
 void DirectoryLocks::run_outage_locking(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-outage");
   const auto max_age = MountSupport::get_lease(file_system_) / 2;
+  DirectoryOpener& opener = client_.get_directory_opener();
   while (sleep_unless_stopped(kHoldTime, stop_token)) {
+    bool has_opened = false;
     for (const auto& directory : copy_directories()) {
       if (Clock::now() < directory->confirmation_time.load() + max_age) continue;
       directory->is_lease_unconfirmed = true;
-      take_outage_lock(*directory, stop_token);
+      FileDescriptor descriptor;
+      if (!directory->proxy_lock.has_descriptor() && !is_unused(*directory)) {
+        has_opened = true;
+        if (auto opened = opener.open_without_pool(directory->node_id, stop_token))
+          descriptor = std::move(*opened);
+      }
+      take_outage_lock(*directory, std::move(descriptor));
     }
+    if (has_opened) opener.end_outage_opens();
   }
 }
 
@@ -361,7 +376,7 @@ void DirectoryLocks::run_polling(const std::stop_token& stop_token) {
     poll_requested_.wait_for(table_lock, stop_token, is_waiting ? kWaitingPollInterval : kHoldTime,
                              [this] { return std::exchange(is_poll_requested_, false); });
     table_lock.unlock();
-    const std::vector<std::shared_ptr<Directory>> directories = copy_directories();
+    const DirectoryList directories = copy_directories();
     is_waiting = false;
     std::vector<Directory*> releasing_directories;
     for (const auto& directory : directories) {

@@ -205,23 +205,22 @@ class FileCache {
   void start_invalidation(FileNode& file, ByteRange range);
   // Likewise, for the pages from `old_size` up to the kernel's size.
   void invalidate_extension(FileNode& file, uint64_t old_size);
-  // For lookups of `file`. If no path leads to the mount, this uses a program's descriptor.
-  Result<std::unique_ptr<LoopbackClient::NodeDirectory>> reach_file(
-      FileNode& file, const std::stop_token& stop_token);
+  // Records in `can_refresh_` whether the daemon can reach its mount.
+  Result<std::unique_ptr<NodeDirectory>> open_node_directory(const std::stop_token& stop_token);
   // Does nothing if the kernel turns out to have `expected`.
   Result<bool> run_refresh(FileNode& file, const std::optional<Attributes>& expected,
                            const std::stop_token& stop_token, std::chrono::milliseconds timeout);
   // These need the file's `refresh_mutex`. `old_sizes` spans the sizes that the kernel has had.
-  Result<void> repeat_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
+  Result<void> repeat_lookup(FileNode& file, NodeDirectory& directory,
                              const std::stop_token& stop_token, DeadlockTimer& timer);
   Result<void> wait_for_invalidations(FileNode& file, DeadlockTimer& timer);
   Result<uint64_t> drop_padded_pages(FileNode& file, ByteRange old_sizes, DeadlockTimer& timer);
-  Result<bool> attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
-                              DeadlockTimer& timer, ByteRange& old_sizes);
+  Result<bool> attempt_lookup(FileNode& file, NodeDirectory& directory, DeadlockTimer& timer,
+                              ByteRange& old_sizes);
   // Raises the kernel's size to `max_refresh_size`, if there is an IdleInodeLock. Does nothing if
   // the size has changed since `change_count`. The result is that of attempt_lookup().
-  Result<bool> attempt_extension(FileNode& file, LoopbackClient::NodeDirectory& directory,
-                                 DeadlockTimer& timer, ByteRange& old_sizes, uint64_t change_count);
+  Result<bool> attempt_extension(FileNode& file, NodeDirectory& directory, DeadlockTimer& timer,
+                                 ByteRange& old_sizes, uint64_t change_count);
   // Drops the pages that may be padded with zeros, now that the kernel has `size`.
   Result<void> invalidate_old_ends(FileNode& file, ByteRange old_sizes, uint64_t size);
   // For a new WritableMapping. After a failure, later calls may have to drop more pages.

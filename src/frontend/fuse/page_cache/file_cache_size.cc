@@ -212,15 +212,11 @@ Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait
   return make_error(ENODATA);
 }
 
-Result<std::unique_ptr<LoopbackClient::NodeDirectory>> FileCache::reach_file(
-    FileNode& file, const std::stop_token& stop_token) {
+Result<std::unique_ptr<NodeDirectory>> FileCache::open_node_directory(
+    const std::stop_token& stop_token) {
   auto directory = client_.open_node_directory(stop_token);
-  const bool has_path = directory || is_wait_error(directory.error());
-  can_refresh_ = has_path;
-  if (has_path || file.handle_count == 0) return directory;
-  auto borrowed =
-      client_.borrow_descriptor(file.node_id, file.copy_attributes().serial_number, stop_token);
-  return borrowed || borrowed.error().code == EINTR ? std::move(borrowed) : std::move(directory);
+  can_refresh_ = directory || is_wait_error(directory.error());
+  return directory;
 }
 
 Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attributes>& expected,
@@ -230,7 +226,7 @@ Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attribut
   const Result<void> result = [&]() -> Result<void> {
     const auto lock = TRY(lock_until_expiry(file.refresh_mutex, timer));
     if (expected && file.has_current_attributes(*expected)) return {};
-    const auto directory = reach_file(file, stop_token);
+    const auto directory = open_node_directory(stop_token);
     if (!directory) return tl::make_unexpected(directory.error());
     return repeat_lookup(file, **directory, stop_token, timer);
   }();
@@ -242,7 +238,7 @@ Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attribut
 
 // The inode's lock keeps out the writes, truncations and links that would overlap the next lookup.
 // The refresh does not wait for that lock, since a request that needs the refresh may hold it.
-Result<void> FileCache::repeat_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
+Result<void> FileCache::repeat_lookup(FileNode& file, NodeDirectory& directory,
                                       const std::stop_token& stop_token, DeadlockTimer& timer) {
   const CachedSize old_size = file.copy_size();
   const uint64_t old_end = old_size.get_current_lower_bound();
@@ -253,8 +249,7 @@ Result<void> FileCache::repeat_lookup(FileNode& file, LoopbackClient::NodeDirect
   DeadlockTimer lock_timer = client_.start_timer(stop_token);
   for (ExponentialBackoff<std::chrono::microseconds> backoff(50us, 10ms);
        !TRY(attempt_lookup(file, directory, timer, old_sizes));) {
-    if (!inode_lock.valid())
-      inode_lock = client_.start_locking_inode(file.node_id, directory.get_file_link());
+    if (!inode_lock.valid()) inode_lock = client_.start_locking_inode(file.node_id);
     sleep_unless_stopped(backoff.take_delay(), stop_token);
     TRY(timer.check_expiry());
     // If that call has ended or stays blocked, another than the forced reply's has had the lock.
@@ -290,7 +285,7 @@ Result<uint64_t> FileCache::drop_padded_pages(FileNode& file, ByteRange old_size
 }
 
 // Returns true if the kernel has the attributes of this lookup, or of a later reply.
-Result<bool> FileCache::attempt_lookup(FileNode& file, LoopbackClient::NodeDirectory& directory,
+Result<bool> FileCache::attempt_lookup(FileNode& file, NodeDirectory& directory,
                                        DeadlockTimer& timer, ByteRange& old_sizes) {
   if (file.is_forgotten) return true;
   const auto reply_lock = TRY(lock_until_expiry(file.reply_mutex, timer));
@@ -354,7 +349,7 @@ Result<void> FileCache::invalidate_old_ends(FileNode& file, ByteRange old_sizes,
   return {};
 }
 
-Result<bool> FileCache::attempt_extension(FileNode& file, LoopbackClient::NodeDirectory& directory,
+Result<bool> FileCache::attempt_extension(FileNode& file, NodeDirectory& directory,
                                           DeadlockTimer& timer, ByteRange& old_sizes,
                                           uint64_t change_count) {
   if (file.idle_inode_lock_count == 0) return false;
@@ -373,9 +368,7 @@ Result<bool> FileCache::attempt_extension(FileNode& file, LoopbackClient::NodeDi
     const Result<CachedStatus> cached = directory.look_up_node(file.node_id, timer);
     return is_extended = cached && cached->size == size;
   };
-  invalidator_.extend_cached_size(
-      file.node_id, size, client_.make_mount_opener(file.node_id, directory.get_file_link()),
-      check_extension);
+  invalidator_.extend_cached_size(file.node_id, size, client_.make_mount_opener(), check_extension);
   if (!is_extended && !check_extension()) return false;
   const ByteRange padded_sizes = std::exchange(old_sizes, include_size(old_sizes, size));
   lock.unlock();
@@ -402,7 +395,7 @@ FileCache::InitialSize FileCache::read_initial_size(FileNode& file, ByteRange ra
   }
   DeadlockTimer timer = client_.start_timer(stop_token);
   const Result<CachedStatus> status =
-      reach_file(file, stop_token).and_then([&](const auto& directory) {
+      open_node_directory(stop_token).and_then([&](const auto& directory) {
         return directory->look_up_node(file.node_id, timer);
       });
   if (!status) return initial;

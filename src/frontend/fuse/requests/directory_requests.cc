@@ -31,9 +31,13 @@ size_t encode_directory_entry(const DirectoryEntryView& entry, uint64_t next_off
 Reply PoolHandler::open_directory(const RequestContext& context) {
   fuse_open_out reply{};
   reply.open_flags = context.node.is_sealed ? FOPEN_CACHE_DIR | FOPEN_KEEP_CACHE : 0;
+  if (is_own_request(context)) {
+    reply.fh = HandleTable::kNoHandleId;
+    return context.request.write_reply(reply);
+  }
   auto handle = std::make_shared<Handle>(
       TRY(file_system_.open(context.caller, context.node.inode, O_RDONLY)));
-  if (!context.node.is_sealed && !is_own_request(context)) {
+  if (!context.node.is_sealed) {
     TRY(repair_path(context));
     TRY(directory_locks_.add_handle(context.request.header.nodeid, context.node.inode,
                                     context.request.header.pid, context.caller,
@@ -44,19 +48,11 @@ Reply PoolHandler::open_directory(const RequestContext& context) {
   return context.request.write_reply(reply);
 }
 
-// Lets LoopbackClient::lock_directory_in_outage() open a directory that the kernel knows. The
-// kernel drops the attributes of a reply that follows an invalidation, and checks its cached mode
-// instead.
+// Lets DirectoryOpener::open_without_pool() open a node that the kernel has. The kernel drops the
+// attributes of a reply that follows an invalidation, and checks its cached mode instead.
 Reply PoolHandler::answer_outage_thread(Request& request) {
   const uint64_t node_id = request.header.nodeid;
   switch (request.header.opcode) {
-    case FUSE_LOOKUP: {
-      const auto link = directories_.rebind_name({node_id, request.take_name()});
-      // Any other error would remove the name from the kernel's cache.
-      if (!link) return make_error(ENOMEM);
-      std::ignore = invalidate_attributes(device_, link->node_id);
-      return request.write_reply(encode_entry(link->node_id, {.mode = S_IFDIR}));
-    }
     case FUSE_GETATTR:
       TRY(invalidate_attributes(device_, node_id));
       return write_attributes(request, {.mode = S_IFDIR, .link_count = 1});

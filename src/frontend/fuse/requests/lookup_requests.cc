@@ -43,7 +43,7 @@ fuse_entry_out encode_stale_entry(uint64_t alias_id, Attributes child) {
 Reply PoolHandler::look_up_name(const RequestContext& context) {
   const BindingKey key = context.take_name();
   if (key.name == "." || key.name == ".." ||
-      (is_own_request(context) && LoopbackClient::parse_node_name(key.name) != 0)) {
+      (is_own_request(context) && parse_node_name(key.name) != 0)) {
     return look_up_node(context, key);
   }
   const uint32_t thread_id = context.request.header.pid;
@@ -166,15 +166,15 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
     return context.request.write_reply(encode_entry(get_primary_id(parent), parent));
   }
   const bool is_handle = key.name == ".";
-  const uint64_t node_id = is_handle ? key.parent_id : LoopbackClient::parse_node_name(key.name);
-  if (!is_handle && node_id == LoopbackClient::kNodeDirectoryId) {
+  const uint64_t node_id = is_handle ? key.parent_id : parse_node_name(key.name);
+  if (!is_handle && node_id == kNodeDirectoryId) {
     ++node_directory_lookup_count_;
     // The kernel keeps sealed attributes, so it sends no other request than LOOKUP for this node.
     return context.request.write_reply(
         encode_entry(node_id, {.mode = S_IFDIR | 0111, .link_count = 1, .is_sealed = true}));
   }
   // LoopbackClient::probe_directory_lock(). An absent name is never revalidated without the lock.
-  if (!is_handle && key.parent_id != LoopbackClient::kNodeDirectoryId) {
+  if (!is_handle && key.parent_id != kNodeDirectoryId) {
     anonymous_lookups_.record_directory_lock(key.parent_id);
     return make_error(node_id == key.parent_id ? ENOENT : EXDEV);
   }

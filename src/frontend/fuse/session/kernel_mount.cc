@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "common/os/child_process.h"
+#include "common/os/descriptor_message.h"
 #include "common/os/mount_info.h"
 #include "common/text.h"
 #include "frontend/caller/caller_inspection.h"
@@ -44,20 +45,9 @@ Result<void> run_fusermount(const std::vector<std::string>& command, int socket 
 
 Result<FileDescriptor> receive_descriptor(int socket) {
   char byte = 0;
-  iovec data{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr message{};
-  message.msg_iov = &data;
-  message.msg_iovlen = 1;
-  message.msg_control = control.data();
-  message.msg_controllen = control.size();
-  if (recvmsg(socket, &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) <= 0 ||
-      CMSG_FIRSTHDR(&message) == nullptr) {
-    return make_error(EIO, "fusermount3 did not return a descriptor for /dev/fuse");
-  }
-  int descriptor = -1;
-  std::memcpy(&descriptor, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof(descriptor));
-  return FileDescriptor(descriptor);
+  FileDescriptor device(DescriptorMessage::receive(socket, byte, MSG_DONTWAIT));
+  if (device.is_valid()) return device;
+  return make_error(EIO, "fusermount3 did not return a descriptor for /dev/fuse");
 }
 
 std::string format_access_options(const KernelMountOptions& options) {

@@ -4,7 +4,7 @@
 #include <poll.h>
 #include <sys/mman.h>
 
-#include "frontend/run/client/descriptor_message.h"
+#include "common/os/descriptor_message.h"
 
 namespace poolfs::run {
 namespace {

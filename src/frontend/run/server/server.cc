@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
-#include "frontend/run/client/descriptor_message.h"
+#include "common/os/descriptor_message.h"
 
 namespace poolfs::run {
 namespace {

@@ -4,18 +4,20 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <cstring>
 
-#include "frontend/run/client/control_name.h"
+namespace poolfs {
 
-namespace poolfs::run {
-
-// A message of the daemon on a session's socket: the session's token, and one descriptor.
+// A message on a Unix socket: a fixed-size payload, and one descriptor. It uses only system calls,
+// so that the library of `poolfs run` can include it.
 class DescriptorMessage {
  public:
-  static bool send(int socket, Token token, int descriptor) {
-    DescriptorMessage message(token);
+  // Does not wait.
+  template <typename Payload>
+  static bool send(int socket, Payload payload, int descriptor) {
+    DescriptorMessage message(&payload, sizeof(payload));
     cmsghdr* control = CMSG_FIRSTHDR(&message.header_);
     control->cmsg_len = CMSG_LEN(sizeof(descriptor));
     control->cmsg_level = SOL_SOCKET;
@@ -24,10 +26,11 @@ class DescriptorMessage {
     return syscall(SYS_sendmsg, socket, &message.header_, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
   }
 
-  // Returns the descriptor, or -1.
-  static int receive(int socket, Token& token) {
-    DescriptorMessage message(token);
-    while (syscall(SYS_recvmsg, socket, &message.header_, MSG_CMSG_CLOEXEC) < 0) {
+  // Returns the descriptor, or -1. `flags` are those of recvmsg().
+  template <typename Payload>
+  static int receive(int socket, Payload& payload, int flags = 0) {
+    DescriptorMessage message(&payload, sizeof(payload));
+    while (syscall(SYS_recvmsg, socket, &message.header_, flags | MSG_CMSG_CLOEXEC) < 0) {
       if (errno != EINTR) return -1;
     }
     int descriptor = -1;
@@ -38,7 +41,7 @@ class DescriptorMessage {
   }
 
  private:
-  explicit DescriptorMessage(Token& token) : data_{&token, sizeof(token)} {
+  DescriptorMessage(void* payload, size_t payload_size) : data_{payload, payload_size} {
     header_.msg_iov = &data_;
     header_.msg_iovlen = 1;
     header_.msg_control = control_.data();
@@ -50,4 +53,4 @@ class DescriptorMessage {
   msghdr header_{};
 };
 
-}  // namespace poolfs::run
+}  // namespace poolfs

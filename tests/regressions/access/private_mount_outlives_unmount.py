@@ -1,0 +1,86 @@
+#!/usr/bin/env python3
+"""A daemon that is not root has listed a directory and served a mapping. It must exit after an
+unmount, after the last close that follows a lazy unmount, and after SIGTERM (MNT2). The second
+round denies user namespaces, so that the daemon has no private mount. --control omits that round.
+"""
+import ctypes
+import errno
+import mmap
+import os
+import struct
+import subprocess
+
+from access_harness import (
+    CLONE_NEWUSER,
+    Cluster,
+    check_call_result,
+    is_mounted,
+    libc,
+    run_as_user,
+    run_test,
+    wait_until,
+    write_file,
+)
+
+DAEMON_ID, TIMEOUT = 65534, 30
+
+
+def deny_user_namespaces():
+    """Installs a seccomp filter, at which clone() with CLONE_NEWUSER gives EPERM."""
+    load, jump_if_equal, jump_if_set, return_value, sys_clone = 0x20, 0x15, 0x45, 0x06, 56
+    instructions = [
+        (load, 0, 0, 0),
+        (jump_if_equal, 0, 3, sys_clone),
+        (load, 0, 0, 16),
+        (jump_if_set, 0, 1, CLONE_NEWUSER),
+        (return_value, 0, 0, 0x50000 | errno.EPERM),
+        (return_value, 0, 0, 0x7FFF0000),
+    ]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in instructions))
+    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+    check_call_result(libc.prctl(22, 2, program, 0, 0))  # PR_SET_SECCOMP, SECCOMP_MODE_FILTER
+
+
+def use_mount(host, ending):
+    write_file(f"{host.path}/file")
+    with open(f"{host.path}/file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] = 1
+        mapping.flush()
+    directory = os.open(host.path, os.O_RDONLY)
+    if ending == "lazy":
+        subprocess.run(["fusermount3", "-uz", host.path], check=True)
+    return os.listdir(directory)
+
+
+def check_ending(cluster, ending, has_private_mount):
+    host = cluster.start_host(has_listener=False)
+    if ("has no private mount" in host.read_log()) == has_private_mount:
+        return f"the log does not match: {host.read_log()}"
+    if (names := run_as_user(DAEMON_ID, lambda: use_mount(host, ending))) != ["file"]:
+        return f"the listing gives {names}"
+    if ending == "signal":
+        host.process.terminate()
+    elif ending == "unmount":
+        wait_until(lambda: libc.umount(host.path.encode()) == 0, TIMEOUT)
+    if not wait_until(lambda: host.process.poll() is not None, TIMEOUT):
+        return f"the daemon still runs after {TIMEOUT} s"
+    if host.process.returncode != 0 or is_mounted(host.path):
+        return f"exit status {host.process.returncode}, is_mounted={is_mounted(host.path)}"
+    return None
+
+
+def test_endings(binary, is_control):
+    violations = []
+    with Cluster(binary) as cluster:
+        os.chmod(cluster.start_host(has_listener=False).path, 0o777)
+        cluster.use_daemon_user(DAEMON_ID)
+        for has_private_mount in (True,) if is_control else (True, False):
+            if not has_private_mount:
+                deny_user_namespaces()
+            for ending in ("unmount", "lazy", "signal"):
+                if violation := check_ending(cluster, ending, has_private_mount):
+                    violations.append(f"{ending}, {has_private_mount=}: {violation}")
+    return violations
+
+
+run_test(test_endings, 280)
