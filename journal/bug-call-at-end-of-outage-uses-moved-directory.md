@@ -16,7 +16,7 @@ And it applied the names of a failed call to later ones, which gave ENOMEM long 
 **Rejected.** Failing every later request of the thread: the daemon does not see the end of a call, so the first call after the outage would have failed. ESTALE: after a revalidation, the kernel goes on in the same directory.
 
 **Still open.** A repeated rename from a directory's old path into its new one gives ENOMEM once after the outage, since the daemon cannot tell it from the call that outlasts the outage.
-That is a regression of the fix, and `operations/repeated_call_after_outage_gives_enomem` is its expected failure. By reading, `name/..` is not checked.
+That is a regression of the fix, and `operations/repeated_call_after_outage_gives_enomem` is its expected failure.
 
 **Cost.** One more inspection of the caller for each confirmed directory, and one lookup if the call goes on. None without an outage.
 

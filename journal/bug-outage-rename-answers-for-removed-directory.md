@@ -14,7 +14,7 @@ The kernel stack shows the latter. A daemon that cannot read it compares the nam
 **Cost.** In an outage, more calls give ENOMEM instead of EIO, such as `getxattr` on a mount point in the pool.
 
 **Failed first.** A plain `rename` of a directory gave ENOMEM too, which the fault tests rejected. Without `RENAME_NOREPLACE` and between two different names it does send a request, so it gives EIO again.
-Independent testing then found that the kernel also answers alone if one directory is the other's ancestor. That gives ENOMEM if the paths show it; one that is hidden by a symbolic link or a descriptor still gives EINVAL or ENOTEMPTY, as independent testing confirmed. `operations/outage_indirect_nested_rename_answers_for_removed_directory.py` is that expected failure. ENOMEM for every rename of a directory would fix it, but is what the fault tests rejected.
+Independent testing then found that the kernel also answers alone if one directory is the other's ancestor. That gave ENOMEM only if the paths showed it.
 
 **Test.** `tests/regressions/load/outage_rename_answers_for_removed_directory.py` and `outage_other_calls_answer_for_removed_directory.py`. Both failed before. `operations/outage_nested_rename_answers_for_removed_directory.py` has the ancestor.
 
@@ -22,7 +22,4 @@ Independent testing then found that the kernel also answers alone if one directo
 
 **Wrong guess.** That a handled signal causes the same wrong answer through EINTR. Only a fatal signal ends the lookup.
 
-**Still open.** Independent testing found that `mkdir` and `open(O_PATH)` of `link/.`, and `inotify_add_watch` of `name/.`, still answer for the removed directory. The stack shows a walk, but `.` sends no further request.
-No fix was tried. `tests/regressions/mount/outage_dot_path_answers_for_removed_directory.py` is the expected failure.
-
-**Limits, by reading.** A lookup that fails for damage still confirms the directory for every call.
+The cases that this fix missed are closed by [a list of what is certain](confirming-names-without-the-pool.md).

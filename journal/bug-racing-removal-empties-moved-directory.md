@@ -1,4 +1,4 @@
-# A racing `rmdir` or `rename` made a live directory look empty (fixed, except in two cases)
+# A racing `rmdir` or `rename` made a live directory look empty
 
 **Who found it.** Independent testing of the mount. The last release has it too.
 
@@ -7,21 +7,30 @@ Within 300 rounds, the descriptor listed nothing and refused to create files, fo
 
 **Cause.** RMDIR and RENAME acted on whatever the name had by then. After their success, the kernel sets `S_DEAD` on the directory that it had looked up.
 
-**Fix.** The transaction requires that the name still has the directory of the thread's latest LOOKUP, and otherwise fails with ESTALE. The kernel then repeats the call with new lookups.
+**First fix.** The transaction requires that the name still has the directory of the thread's latest LOOKUP, and otherwise fails with ESTALE. The kernel then repeats the call with new lookups.
 
-**What remains.** The kernel repeats a call only once, and a valid call must not fail. So the daemon sets no condition where the repetition may be used up:
+**What that missed.** The kernel repeats a call only once, so the daemon set no condition where the repetition might be used up: after an ESTALE, after a move that the kernel might have refused,
+and for every caller outside its PID namespace. In the last two cases one race sufficed: the descriptor was empty in round 42 and in round 2 of the scripts below.
 
-- The thread has had an ESTALE or a directory move that the kernel may have refused, and no request has ended a path resolution since. The bug then takes a second race, in the same call or the next.
-- The caller is outside the daemon's PID namespace. All such callers have one thread ID, so the daemon knows neither the call's LOOKUP nor its attempt. One race still suffices there.
+**Second fix.** Every RMDIR and RENAME is checked, so a second race gives the program ESTALE instead of a directory that looks empty.
+For callers outside the PID namespace, the request may remove a directory only if all their lookups of the name have returned it since the parent's lock was last taken. The kernel holds that lock from the call's lookup to its request.
+A directory that has been removed meanwhile is no obstacle, since the kernel's mark is true for it. The daemon then repeats the transaction itself.
 
-Opening the directory again by its path gives a working descriptor. Not tried: answering the repetition's LOOKUP with an alias, which the kernel may mark without harm.
-An alias makes the kernel drop its entry for the name, which detaches the mounts below it.
+| Option, by reasoning | Outcome |
+|---|---|
+| The record of the name for all callers, without the thread's | One mechanism fewer. But any lookup from before another host's replacement of the directory then costs the repetition, without a race, and one race after that reaches the program. The thread's own lookup is exact |
+| Only the latest lookup of the name | Another thread's revalidation can return the new directory between the call's lookup and its request, and the kernel still marks the old one |
+| ESTALE for a removed directory too | Hosts that race to remove and recreate one directory would get ESTALE, although nothing was moved |
+| An alias for the repetition's LOOKUP, which the kernel may mark without harm | It makes the kernel drop its entry for the name, which ends `getcwd` below it |
 
-**Tests.** `tests/regressions/mount/racing_removal_empties_moved_directory.py`. `tests/regressions/load/other_pid_namespace_rename_empties_moved_directory.py` is an expected failure.
+**Tests.** `mount/racing_removal_empties_moved_directory`, `mount/racing_rename_of_moved_source_empties_directory`, `load/other_pid_namespace_rename_empties_moved_directory`,
+`KernelRaceTest.RemovalThatLoses*` and `CallerStateTest.KeepsEachAnonymousDirectoryOfANameUntilItsParentIsLocked`.
 
-**Cost.** A call that loses the race runs twice. A rename that replaces a directory also invalidates the guard of the target's name, as any rename with a condition does.
+**Cost.** A call that loses the race runs twice, and reads the directory's inode once more. A rename that replaces a directory also invalidates the guard of the target's name, as any rename with a condition does.
 
-**The fix's own bug.** Independent testing found that its ESTALE marked the thread as repeating a call for 2 s, in which every moved directory got an alias that hid the mounts below it. That now ends with the repeated call: `mount/racing_rename_hides_submount_of_moved_directory`.
+**The first fix's own bug.** Independent testing found that its ESTALE marked the thread as repeating a call for 2 s, in which every moved directory got an alias that hid the mounts below it. That now ends with the repeated call: `mount/racing_rename_hides_submount_of_moved_directory`.
 
-**Also open.** After an ESTALE of a call that the kernel does not repeat, such as `fstat`, the thread's next call still gets such an alias. That is older than this fix, and `mount/call_after_estale_hides_submount_of_moved_directory` is the expected failure.
-If the rename's source has moved earlier, the daemon takes that move for a refused one and skips the check. No fix was tried, and `mount/racing_rename_of_moved_source_empties_directory` is the expected failure.
+**A related bug.** After an ESTALE of a call that the kernel does not repeat, such as `fstat`, the thread's next call still got such an alias, and `getcwd` kept the old path.
+The ESTALE of a READ, a WRITE, or a GETATTR that follows no lookup of its node now marks no repetition. The thread's next lookups still hold their inodes open, which is harmless,
+and which the second GETATTR of a `stat` with `--allow-other` needs. The tests are `mount/call_after_estale_hides_submount_of_moved_directory` and `KernelRaceTest.WorkingDirectoryFollowsARemoteMoveAfterAStaleDescriptor`.
+By reading, an `fstat` that is the thread's first request after an `open` with `O_PATH` still counts as a `stat`, since the two send the same requests.

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -243,113 +242,12 @@ std::optional<size_t> find_created_path(const SystemCall& call) {
   }
 }
 
-bool shows_inner_lookup(std::string_view stack) {
-  return stack.find(" link_path_walk") != std::string_view::npos;
-}
-
-// Returns the indexes of the arguments with paths, for the common calls that a lookup can decide.
-std::vector<size_t> find_path_arguments(const SystemCall& call) {
-  switch (call.number) {
-    case SYS_open:
-    case SYS_creat:
-    case SYS_unlink:
-    case SYS_readlink:
-    case SYS_truncate:
-    case SYS_execve:
-      return {0};
-    case SYS_openat:
-    case SYS_openat2:
-    case SYS_unlinkat:
-    case SYS_readlinkat:
-    case SYS_execveat:
-      return {1};
-    case SYS_rename:
-    case SYS_link:
-      return {0, 1};
-    case SYS_renameat:
-    case SYS_renameat2:
-    case SYS_linkat:
-      return {1, 3};
-    default:
-      if (const auto index = find_created_path(call)) return {*index};
-      return {};
-  }
-}
-
 // Ignores trailing slashes.
 std::optional<std::string> read_base_name(uint32_t thread_id, uint64_t path_address) {
   auto path = read_thread_path(thread_id, path_address);
   if (!path) return std::nullopt;
   path->resize(path->find_last_not_of('/') + 1);
   return path->substr(path->rfind('/') + 1);
-}
-
-// The kernel answers alone with RENAME_NOREPLACE, and if one path leads to or through the other.
-bool is_rename_sent(uint32_t thread_id, const SystemCall& call) {
-  if (call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0) return false;
-  std::set<std::string> last_names;
-  for (const size_t index : find_path_arguments(call)) {
-    const std::optional<std::string> name = read_base_name(thread_id, call.arguments[index]);
-    if (!name) return false;
-    last_names.insert(*name);
-  }
-  for (const size_t index : find_path_arguments(call)) {
-    const std::string path = "/" + read_thread_path(thread_id, call.arguments[index]).value_or("");
-    for (const std::string& name : last_names) {
-      if (path.find("/" + name + "/") != std::string::npos) return false;
-    }
-  }
-  return last_names.size() == 2;
-}
-
-// True if the call is known to send a request after it has found a directory, or to accept the
-// kernel's cached state.
-bool is_call_independent_of_lookup(uint32_t thread_id, const SystemCall& call) {
-  constexpr uint64_t kDecidingFlags = O_CREAT | O_PATH | O_TRUNC | O_ACCMODE;
-  constexpr std::array kCalls = {SYS_stat,       SYS_lstat,      SYS_newfstatat, SYS_statfs,
-                                 SYS_access,     SYS_faccessat,  SYS_chdir,      SYS_chmod,
-                                 SYS_fchmodat,   SYS_chown,      SYS_lchown,     SYS_fchownat,
-                                 SYS_utime,      SYS_utimes,     SYS_utimensat,  SYS_listxattr,
-                                 SYS_llistxattr, SYS_faccessat2, SYS_rmdir,      SYS_umount2};
-  switch (call.number) {
-    case SYS_open:
-      return (call.arguments[1] & kDecidingFlags) == 0;
-    case SYS_openat:
-      return (call.arguments[2] & kDecidingFlags) == 0;
-    case SYS_openat2:  // `flags` is the first member of open_how.
-      return (read_value<uint64_t>(thread_id, call.arguments[2]).value_or(O_PATH) &
-              kDecidingFlags) == 0;
-    case SYS_unlinkat:
-      return (call.arguments[2] & AT_REMOVEDIR) != 0;
-    case SYS_rename:
-    case SYS_renameat:
-    case SYS_renameat2:
-      return is_rename_sent(thread_id, call);
-    case SYS_statx:
-      return (call.arguments[2] & AT_STATX_DONT_SYNC) != 0 ||
-             (call.arguments[3] & STATX_BASIC_STATS) != 0;
-    default:
-      return std::ranges::count(kCalls, call.number) != 0;
-  }
-}
-
-// True if the thread is known to look up a further name in the directory `name`.
-bool has_further_lookup(uint32_t thread_id, const SystemCall& call, std::string_view name) {
-  bool is_inner_name = false;
-  for (const size_t index : find_path_arguments(call)) {
-    const std::optional<std::string> path = read_thread_path(thread_id, call.arguments[index]);
-    if (!path) return false;
-    std::string_view last_name;
-    for (std::string_view rest = *path; !rest.empty();) {
-      const std::string_view component = take_field(rest, '/');
-      if (component.empty() || component == "." || component == "..") continue;
-      is_inner_name |= std::exchange(last_name, component) == name;
-    }
-    if (last_name == name) return false;
-  }
-  // The stack also covers the targets of symbolic links, and calls whose paths are unknown.
-  const std::string stack = read_kernel_stack(thread_id);
-  return stack.empty() ? is_inner_name : shows_inner_lookup(stack);
 }
 
 std::optional<bool> has_last_name(uint32_t thread_id, const SystemCall& call,
@@ -524,10 +422,17 @@ std::optional<bool> is_thread_renaming(uint32_t thread_id) {
   });
 }
 
+bool is_exclusive_rename(const SystemCall& call) {
+  return call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0;
+}
+
+bool is_thread_renaming_exclusively(uint32_t thread_id) {
+  return classify_system_call(thread_id, is_exclusive_rename).value_or(false);
+}
+
 bool is_exclusive_rename_target(uint32_t thread_id, std::string_view name) {
   const auto is_target = [=, name = std::string(name)](const SystemCall& call) {
-    return call.number == SYS_renameat2 && (call.arguments[4] & RENAME_NOREPLACE) != 0 &&
-           has_last_name(thread_id, call, 3, name) == true &&
+    return is_exclusive_rename(call) && has_last_name(thread_id, call, 3, name) == true &&
            has_last_name(thread_id, call, 1, name) == false;
   };
   return classify_system_call(thread_id, is_target).value_or(false);
@@ -540,13 +445,6 @@ std::optional<std::string> read_call_signature(uint32_t thread_id) {
     for (const size_t index : {0, 1})
       signature += " " + read_thread_path(thread_id, call.arguments[index]).value_or("");
     return signature;
-  });
-}
-
-std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name) {
-  return classify_system_call(thread_id, [=, name = std::string(name)](const SystemCall& call) {
-    return call.may_be_32_bit || !(is_call_independent_of_lookup(thread_id, call) ||
-                                   has_further_lookup(thread_id, call, name));
   });
 }
 
@@ -565,6 +463,10 @@ std::optional<bool> is_thread_revalidating(uint32_t thread_id) {
     if (stack.empty()) return std::nullopt;
     return stack.find(" fuse_dentry_revalidate") != std::string::npos;
   });
+}
+
+bool shows_inner_lookup(std::string_view stack) {
+  return stack.find(" link_path_walk") != std::string_view::npos;
 }
 
 bool is_thread_resolving_path(uint32_t thread_id) {

@@ -21,6 +21,8 @@
 
 namespace poolfs {
 
+struct SystemCall;
+
 inline constexpr std::chrono::seconds kInspectionTimeout{5};
 
 // A WRITE has the flags of its descriptor, but not RWF_APPEND or RWF_NOAPPEND.
@@ -68,19 +70,22 @@ std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_fail
 bool is_thread_opening_with_truncation(uint32_t thread_id);
 // A LOOKUP does not say which call it serves.
 std::optional<bool> is_thread_renaming(uint32_t thread_id);
+// These are true for a rename with RENAME_NOREPLACE. False if the daemon cannot tell.
+bool is_exclusive_rename(const SystemCall& call);
+bool is_thread_renaming_exclusively(uint32_t thread_id);
 // True if `name` is known to be the last name of a RENAME_NOREPLACE's target, and not its source's.
 bool is_exclusive_rename_target(uint32_t thread_id, std::string_view name);
 // Returns the number, arguments and first paths of the thread's call, which tell it from most
 // others.
 std::optional<std::string> read_call_signature(uint32_t thread_id);
-// False only if the call is known not to end with the kernel's answer for the directory `name`.
-std::optional<bool> is_call_decided_by_lookup(uint32_t thread_id, std::string_view name);
 // True if mkdir(), mknod(), symlink() or link() is to create `name`, and is not known to revalidate
 // an entry of the kernel. False if the daemon cannot tell.
 bool is_thread_creating_name(uint32_t thread_id, std::string_view name);
 // True for a LOOKUP that revalidates an entry of the kernel. Empty without its kernel stack.
 std::optional<bool> is_thread_revalidating(uint32_t thread_id);
-// True for the LOOKUP of a name that is not the last of its path. False if the daemon cannot tell.
+// These are true for the LOOKUP of a name that is not the last of its path. False if the daemon
+// cannot tell. `stack` is from read_kernel_stack().
+bool shows_inner_lookup(std::string_view stack);
 bool is_thread_resolving_path(uint32_t thread_id);
 // True if the thread is in a rename, and is not known to be still resolving its paths.
 bool may_hold_rename_locks(uint32_t thread_id);

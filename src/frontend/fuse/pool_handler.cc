@@ -32,6 +32,12 @@ bool ends_path_resolution(uint32_t opcode, bool has_kernel_permissions) {
          (opcode != FUSE_GETATTR || !has_kernel_permissions);
 }
 
+// After ESTALE, the kernel repeats only a call with a path, and not fstat() or read().
+bool may_be_repeated(uint32_t opcode, bool follows_lookup) {
+  return opcode == FUSE_GETATTR || opcode == kStatxOpcode ? follows_lookup
+                                                          : !is_handle_request(opcode);
+}
+
 // A WRITE and a FLUSH save retained stores too, but not in every case.
 bool depends_on_content(uint32_t opcode) {
   return opcode == FUSE_OPEN || opcode == FUSE_READ || opcode == FUSE_GETATTR ||
@@ -193,7 +199,9 @@ Reply PoolHandler::handle_request(Request& request) {
   if (reply) return reply;
   if (reply.error().code == ESTALE) {
     retry_inode_references_.begin_retry(header.pid);
-    threads_.access_record(caller_id, [](ThreadRecord& record) { record.had_stale_reply = true; });
+    if (may_be_repeated(header.opcode, context.follows_lookup))
+      threads_.access_record(caller_id,
+                             [](ThreadRecord& record) { record.had_stale_reply = true; });
   }
   if ((reply.error().code == EIO && !reply.error().is_outage) || reply.error().code == ESPIPE) {
     spdlog::error("FUSE request {} failed: {}", header.opcode, describe_error(reply.error()));
@@ -208,7 +216,10 @@ Reply PoolHandler::handle_request(Request& request) {
 void PoolHandler::continue_system_call(RequestContext& context) {
   const fuse_in_header& header = context.request.header;
   if (is_handle_request(header.opcode)) return;
-  if (holds_directory_lock(header.opcode)) anonymous_lookups_.record_directory_lock(header.nodeid);
+  // take_found_directories() records the locks of the others, after it has read the lookups.
+  if (holds_directory_lock(header.opcode) && header.opcode != FUSE_RMDIR &&
+      !is_rename(header.opcode))
+    anonymous_lookups_.record_directory_lock(header.nodeid);
   if (header.pid == kAnonymousThreadId &&
       anonymous_lookups_.record_use(header.nodeid, context.node.inode)) {
     directories_.confirm_move(header.nodeid);

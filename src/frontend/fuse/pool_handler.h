@@ -93,6 +93,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply look_up_node(const RequestContext& context, const BindingKey& key);
   Reply reply_to_failed_lookup(const RequestContext& context, const BindingKey& key,
                                const Error& error);
+  Error choose_lookup_error(const RequestContext& context, const BindingKey& key,
+                            const Error& error);
   Result<void> verify_directory_names(RequestContext& context);
   Result<Attributes> find_child(const RequestContext& context, const BindingKey& key,
                                 std::optional<Attributes>& parent);
@@ -139,8 +141,11 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply link_inode(const RequestContext& context);
   Reply remove_entry(const RequestContext& context);
   void record_link_removal(const RequestContext& context, const BindingKey& key);
-  std::optional<InodeNumber> find_expected_directory(const RequestContext& context,
-                                                     const BindingKey& key);
+  std::vector<InodeNumber> take_found_directories(const RequestContext& context,
+                                                  const BindingKey& key);
+  Result<void> remove_found_directory(
+      const RequestContext& context, std::vector<InodeNumber> directories,
+      const std::function<Result<void>(std::optional<InodeNumber>)>& remove);
   Result<void> save_published_file(const RequestContext& context, InodeNumber inode,
                                    FileNode* file);
   Result<void> save_named_file(const RequestContext& context, const BindingKey& key);

@@ -88,6 +88,16 @@ class SingleUserFailedLookupTest : public FailedLookupTest {
   TestClusterOptions get_cluster_options() override {
     return {.host_count = 1, .extra_arguments = {kNoReconnectTimeout}};
   }
+
+  // The host can never use the pool again, like one that was fenced and cannot rejoin.
+  void replace_pool() {
+    const Path pool = cluster_->get_directory() / "pool";
+    cluster_->kill_server();
+    remove_host_state_files(pool);
+    remove(pool);
+    run_poolfs_checked({"mkfs", pool, "--size=128M"});
+    cluster_->restart_server();
+  }
 };
 
 TEST_P(SingleUserFailedLookupTest, CallerThatIsKilledWhileTheDaemonIsPausedChangesNothing) {
@@ -106,13 +116,17 @@ TEST_P(SingleUserFailedLookupTest, CallerThatIsKilledWhileTheServerIsDownChanges
 }
 
 TEST_P(SingleUserFailedLookupTest, LookupThatFailsWithEioChangesNothing) {
-  const Path pool = cluster_->get_directory() / "pool";
-  cluster_->kill_server();
-  remove_host_state_files(pool);
-  remove(pool);
-  run_poolfs_checked({"mkfs", pool, "--size=128M"});
-  cluster_->restart_server();
+  replace_pool();
   EXPECT_EQ(try_stat(work_), EIO);
+  expect_directory_is_intact();
+}
+
+TEST_P(SingleUserFailedLookupTest, HostWithoutItsPoolConfirmsNoDirectory) {
+  create_directory(first_ / "known");
+  const FileDescriptor known = open_file(first_ / "known", O_PATH);
+  replace_pool();
+  EXPECT_EQ(get_call_errno(mkdir((first_ / "known").c_str(), 0755)), EIO);
+  EXPECT_EQ(get_call_errno(mkdir(work_.c_str(), 0755)), ENOMEM);
   expect_directory_is_intact();
 }
 

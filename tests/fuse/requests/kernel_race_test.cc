@@ -25,6 +25,14 @@ class KernelRaceTest : public ObservedMountTest {
     });
   }
 
+  // FUSE_RENAME replaces the directory `name` by "source".
+  int remove_directory_by(uint32_t opcode, const std::string& name) const {
+    const Path path = local_ / name;
+    return get_call_errno(opcode == FUSE_RMDIR
+                              ? rmdir(path.c_str())
+                              : std::rename((local_ / "source").c_str(), path.c_str()));
+  }
+
   // Opens "file", which the other host creates after the kernel has found no such name.
   int open_after_remote_create(int flags) {
     run_before_first(FUSE_CREATE, "", [this] { write_file(remote_ / "file", "remote"); });
@@ -113,6 +121,38 @@ TEST_P(KernelRaceTest, ExclusiveRenameThatLosesBetweenItsLookupsFindsNoSource) {
   EXPECT_EQ(run_in_process(rename_exclusively), ENOENT);
   create_hard_link(remote_ / "y", remote_ / "x");
   EXPECT_EQ(run_in_process(rename_exclusively), EEXIST);
+}
+
+TEST_P(KernelRaceTest, ExclusiveRenameWithEqualNamesThatLosesFindsNoSource) {
+  for (const char* parent : {"queued", "claimed"}) create_directory(remote_ / parent);
+  write_file(remote_ / "queued/file", "content");
+  create_directory(remote_ / "queued/directory");
+  for (const std::string name : {"file", "directory"}) {
+    const Path source = "queued/" + name;
+    const Path target = "claimed/" + name;
+    // The first LOOKUP is that of the source.
+    run_before_first(FUSE_LOOKUP, name, [&] {
+      run_before_first(FUSE_LOOKUP, name, [&] { rename(remote_ / source, remote_ / target); });
+    });
+    const auto rename_exclusively = [&] {
+      return get_call_errno(renameat2(AT_FDCWD, (local_ / source).c_str(), AT_FDCWD,
+                                      (local_ / target).c_str(), RENAME_NOREPLACE));
+    };
+    EXPECT_EQ(run_in_process(rename_exclusively), ENOENT) << name;
+  }
+}
+
+// The source's LOOKUP finds the inode of the thread's previous one, as that of a lost race does.
+TEST_P(KernelRaceTest, ExclusiveRenameOfAFileThatWasSeenUnderAnotherNameSucceeds) {
+  create_directory(remote_ / "x");
+  const auto rename_exclusively = [&] {
+    current_path(local_);
+    if (const int error = try_open("x", O_PATH)) return error;
+    rename(remote_ / "x", remote_ / "y");
+    return get_call_errno(renameat2(AT_FDCWD, "y", AT_FDCWD, "z", RENAME_NOREPLACE));
+  };
+  EXPECT_EQ(run_in_process(rename_exclusively), 0);
+  EXPECT_TRUE(is_directory(remote_ / "z"));
 }
 
 TEST_P(KernelRaceTest, CreateThatLosesOpensTheExistingFile) {
@@ -228,6 +268,57 @@ TEST_P(KernelRaceTest, DirectoryThatEscapedARemovalIsUsableUnderItsOldName) {
               if (rmdir((local_ / "directory").c_str()) != 0) return errno;
               rename(remote_ / "aside", remote_ / "directory");
               return try_open(local_ / "directory/file", O_WRONLY | O_CREAT);
+            }),
+            0);
+}
+
+// The kernel would mark the moved directory as removed, and list nothing in it.
+TEST_P(KernelRaceTest, RemovalThatLosesTwiceToAMoveFails) {
+  for (const uint32_t opcode : {FUSE_RMDIR, FUSE_RENAME}) {
+    const std::string name = std::to_string(opcode);
+    create_directory(remote_ / name);
+    create_directory(remote_ / "source");
+    std::atomic<int> move_count = 0;
+    observed_->set_hook(opcode, "", [&] {
+      rename(remote_ / name, remote_ / fmt::format("{}.{}", name, ++move_count));
+      create_directory(remote_ / name);
+    });
+    EXPECT_EQ(run_in_process([&] { return remove_directory_by(opcode, name); }), ESTALE);
+    observed_->set_hook(0, "", nullptr);
+    EXPECT_EQ(move_count, 2);
+    EXPECT_TRUE(is_directory(remote_ / "source"));
+  }
+}
+
+TEST_P(KernelRaceTest, RemovalThatLosesToAnotherRemovalNeedsNoRepetition) {
+  for (const uint32_t opcode : {FUSE_RMDIR, FUSE_RENAME}) {
+    const std::string name = std::to_string(opcode);
+    create_directory(remote_ / name);
+    create_directory(remote_ / "source");
+    observed_->set_hook(opcode, "", [&] {
+      remove(remote_ / name);
+      create_directory(remote_ / name);
+    });
+    EXPECT_EQ(run_in_process([&] { return remove_directory_by(opcode, name); }), 0);
+    observed_->set_hook(0, "", nullptr);
+    EXPECT_FALSE(exists(remote_ / (opcode == FUSE_RMDIR ? name : "source")));
+  }
+  EXPECT_EQ(observed_->get_stale_reply_count(), 0);
+}
+
+// The kernel repeats no fstat(), so the thread's next call must not get the alias of a repetition.
+TEST_P(KernelRaceTest, WorkingDirectoryFollowsARemoteMoveAfterAStaleDescriptor) {
+  for (const char* name : {"removed", "job", "archive"}) create_directory(remote_ / name);
+  EXPECT_EQ(run_in_process([&] {
+              const FileDescriptor removed = open_file(local_ / "removed", O_PATH);
+              current_path(local_ / "job");
+              remove(remote_ / "removed");
+              reclaim_orphans(remote_);
+              struct stat status {};
+              if (get_call_errno(fstat(removed.get(), &status)) != ESTALE) return EALREADY;
+              rename(remote_ / "job", remote_ / "archive/job");
+              if (const int error = try_open(local_ / "archive/job", O_PATH)) return error;
+              return std::filesystem::current_path() == local_ / "archive/job" ? 0 : ENOENT;
             }),
             0);
 }

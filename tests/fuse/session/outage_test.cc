@@ -266,6 +266,35 @@ TEST_P(OutageTest, LockHolderStartsPrograms) {
   }
 }
 
+TEST_P(OutageTest, KnownDirectoryGivesEioOnlyIfAFurtherRequestIsCertain) {
+  start_with_timeout("3s");
+  const Path known = mount_ / "known";
+  create_directories(known / "known");
+  create_directory(mount_ / "sibling");
+  const Path link = cluster_->get_directory() / "link";
+  create_directory_symlink(known / ".", link);
+  const auto try_rename = [](const Path& source, const Path& target, unsigned flags) {
+    return get_call_errno(renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), flags));
+  };
+  begin_outage(SIGKILL);
+  EXPECT_EQ(try_stat(known), EIO);
+  EXPECT_EQ(try_open(known, O_RDONLY), EIO);
+  EXPECT_EQ(try_open(known / "./file", O_RDONLY), EIO);
+  EXPECT_EQ(try_open(known / "file.tmp", O_WRONLY | O_CREAT | O_EXCL), EIO);
+  EXPECT_EQ(get_call_errno(utimensat(AT_FDCWD, (known / "file").c_str(), nullptr, 0)), EIO);
+  EXPECT_EQ(get_call_errno(unlink((known / "known/file").c_str())), EIO);
+  EXPECT_EQ(try_rename(known / "file.tmp", mount_ / "sibling/file", RENAME_NOREPLACE), EIO);
+  EXPECT_EQ(try_rename(known, mount_ / "sibling/new", 0), EIO);
+  EXPECT_EQ(try_rename(known, mount_ / "sibling", RENAME_EXCHANGE), EIO);
+
+  EXPECT_EQ(try_open(known / ".", O_PATH), ENOMEM);
+  EXPECT_EQ(try_open(known / "..", O_PATH), ENOMEM);
+  EXPECT_EQ(try_open(link, O_PATH), ENOMEM);
+  EXPECT_EQ(try_rename(known, mount_ / "sibling", RENAME_NOREPLACE), ENOMEM);
+  EXPECT_EQ(try_rename(known, known / "known", 0), ENOMEM);
+  end_outage();
+}
+
 TEST_P(OutageTest, IsReportedAndKeepsOpenFilesAndLocks) {
   start_with_timeout("3s");
   const FileDescriptor file = open_file(mount_ / "file", O_RDWR | O_CREAT);

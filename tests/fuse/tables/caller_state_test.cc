@@ -83,6 +83,27 @@ TEST(CallerStateTest, KeepsAnonymousSourceUntilEitherParentIsLocked) {
   EXPECT_TRUE(lookups.is_empty());
 }
 
+TEST(CallerStateTest, KeepsEachAnonymousDirectoryOfANameUntilItsParentIsLocked) {
+  constexpr InodeNumber kSuccessor{101};
+  AnonymousLookups lookups;
+  const auto record_directory = [&](const BindingKey& key, InodeNumber inode) {
+    lookups.record_name(key, inode, static_cast<uint64_t>(inode), /*is_directory=*/true);
+  };
+  record_directory(kSource, kInode);
+  record_directory(kTarget, kInode);
+  record_directory(kSource, kSuccessor);
+  lookups.record_name(kSource, InodeNumber{102}, 102);
+  EXPECT_EQ(lookups.find_directories(kSource), (std::vector{kInode, kSuccessor}));
+  lookups.record_directory_lock(kSource.parent_id);
+  EXPECT_TRUE(lookups.find_directories(kSource).empty());
+  record_directory(kSource, kSuccessor);
+  EXPECT_EQ(lookups.find_directories(kSource), std::vector{kSuccessor});
+  EXPECT_EQ(lookups.find_directories(kTarget), std::vector{kInode});
+  NodeTable nodes(Attributes{});
+  lookups.remove_if_forgotten(static_cast<uint64_t>(kInode), kInode, nodes);
+  EXPECT_TRUE(lookups.find_directories(kTarget).empty());
+}
+
 TEST(CallerStateTest, UseOfAliasEndsOnlyEarlierAnonymousSources) {
   constexpr auto kNodeId = static_cast<uint64_t>(kInode);
   constexpr uint64_t kAliasId = kAliasBit | 5;

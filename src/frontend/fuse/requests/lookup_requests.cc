@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/sticky_directory.h"
+#include "frontend/caller/lookup_continuation.h"
 #include "frontend/caller/syscall_inspection.h"
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/pool_handler.h"
@@ -71,6 +72,13 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   // The kernel would answer EEXIST. For an absent target it sends the RENAME2, which is atomic.
   if (is_source_moved && S_ISREG(child->mode) && is_exclusive_rename_target(thread_id, key.name))
     return reply_to_failed_lookup(context, key, make_error(ENOENT).value());
+  // Where that answer could be taken for the source's, the kernel must repeat both lookups. A
+  // revalidation gets an alias instead, which makes the kernel look the name up again.
+  if (is_source_moved && !is_anonymous && is_thread_renaming_exclusively(thread_id) &&
+      is_thread_revalidating(thread_id) != true) {
+    threads_.access_record(thread_id, std::mem_fn(&ThreadRecord::end_system_call));
+    return make_error(ESTALE);
+  }
   if (is_source_moved && is_anonymous && !supports_alias(*child))
     return context.request.write_reply(encode_stale_entry(nodes_.generate_alias_id(), *child));
   // Any call may get this alias and enter it, so later lookups must return the same node.
@@ -191,7 +199,8 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
 }
 
 // The kernel takes any error for the removal of the name: it ends getcwd() below it, and detaches
-// the mounts there. So a known directory is confirmed, and the thread's next request on it fails.
+// the mounts there. So a known directory is confirmed if a further request of the call is certain,
+// and that request fails.
 Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const BindingKey& key,
                                           const Error& error) {
   if (is_lookup_result(error)) {
@@ -202,34 +211,47 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
     if (!is_miss_cacheable) return tl::make_unexpected(error);
     return context.request.write_reply(encode_entry(0, {}, kUnlimitedNameTimeout));
   }
-  const std::optional<DentryMirror::Link> link = directories_.rebind_name(key);
-  if (!link) return tl::make_unexpected(error);
-  // Some calls send no next request. mkdir() would return EEXIST, which programs take for success.
-  // ENOMEM is the one error that removes no name and that programs do not retry.
+  if (!directories_.has_entry(key)) return tl::make_unexpected(error);
+  context.request.prepare_wait();
+  const uint32_t thread_id = context.request.header.pid;
+  const auto is_known_directory = [&](std::string_view name) {
+    return directories_.has_entry({key.parent_id, name});
+  };
   // After EINTR, the kernel or a stopping daemon would fail the next request, if there is any.
   // The next request of a caller with kAnonymousThreadId cannot be told from that of another.
-  if (context.request.header.pid == kAnonymousThreadId || error.code == EINTR ||
-      (error.is_outage &&
-       is_call_decided_by_lookup(context.request.header.pid, key.name).value_or(true))) {
-    directories_.forget_node(link->node_id, 1);
-    if (error.code == EIO && !error.is_outage)
-      spdlog::error("FUSE request {} failed: {}", int{FUSE_LOOKUP}, describe_error(error));
-    return tl::make_unexpected(Error{ENOMEM, error.message, error.is_outage});
+  if (thread_id == kAnonymousThreadId || error.code == EINTR ||
+      !is_further_request_certain(thread_id, key.name, is_known_directory)) {
+    return tl::make_unexpected(choose_lookup_error(context, key, error));
   }
-  const auto signature =
-      error.is_outage ? read_call_signature(context.request.header.pid) : std::nullopt;
-  threads_.access_record(context.request.header.pid, [&](ThreadRecord& record) {
+  const std::optional<DentryMirror::Link> link = directories_.rebind_name(key);
+  if (!link) return tl::make_unexpected(error);
+  const std::optional<std::string> signature = read_call_signature(thread_id);
+  threads_.access_record(thread_id, [&](ThreadRecord& record) {
     record.record_lookup(key, link->inode, link->node_id);
     record.deferred_error = error;
-    if (error.is_outage) {
-      if (signature && std::exchange(record.unverified_call_signature, signature) != signature)
-        record.unverified_names.clear();
-      record.unverified_names[link->node_id] = {key.parent_id, context.node.inode,
-                                                std::string(key.name), link->inode};
-    }
+    if (signature && std::exchange(record.unverified_call_signature, signature) != signature)
+      record.unverified_names.clear();
+    record.unverified_names[link->node_id] = {key.parent_id, context.node.inode,
+                                              std::string(key.name), link->inode};
   });
   std::ignore = invalidate_attributes(device_, link->node_id);
   return context.request.write_reply(encode_entry(link->node_id, {.mode = S_IFDIR}));
+}
+
+// Returns the error that ends a call at the known directory `key`. ENOMEM is the one error that
+// removes no name and that programs do not retry. A host that was fenced or has lost its pool has
+// no use for the kernel's entry, so it reports `error` itself unless that would detach a mount.
+Error PoolHandler::choose_lookup_error(const RequestContext& context, const BindingKey& key,
+                                       const Error& error) {
+  if (error.kind == ErrorKind::kCorruption) {
+    spdlog::error("FUSE request {} failed: {}", int{FUSE_LOOKUP}, describe_error(error));
+  } else if (error.code == EIO && !error.is_outage &&
+             mount_monitor_.check_rename(key, key, RenameMode::kExchange,
+                                         context.request.prepare_wait)) {
+    directories_.unbind_name(key);
+    return error;
+  }
+  return {ENOMEM, error.message, error.is_outage};
 }
 
 // A call can outlast the deferred error of a confirmed directory: a rename has two paths, an RMDIR
@@ -249,7 +271,7 @@ Result<void> PoolHandler::verify_directory_names(RequestContext& context) {
   Result<void> result;
   for (const auto& [node_id, name] : context.unverified_names) {
     const Result<Attributes> child = file_system_.lookup(root, name.parent, name.name);
-    if (!child && (child.error().is_outage || child.error().code == EINTR)) {
+    if (!child && !is_lookup_result(child.error())) {
       context.deferred_error = child.error();
       return {};
     }
@@ -442,7 +464,8 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
     add_lookup(context, binding.node_id, attributes);
   }
   if (is_anonymous) {
-    anonymous_lookups_.record_name(key, attributes.inode, binding.node_id);
+    anonymous_lookups_.record_name(key, attributes.inode, binding.node_id,
+                                   S_ISDIR(attributes.mode));
     if (binding.is_move) anonymous_lookups_.record_move(attributes.inode, binding.node_id);
   }
   threads_.access_record(thread_id, [&](ThreadRecord& record) {

@@ -85,28 +85,56 @@ void PoolHandler::record_link_removal(const RequestContext& context, const Bindi
   }
 }
 
-// After an RMDIR or RENAME, the kernel marks the directory that it looked up under `key` as
-// removed, even if another host has moved that one away. Returns that directory, so that the
-// request can fail with ESTALE instead. Returns nothing if that error could reach the program.
-std::optional<InodeNumber> PoolHandler::find_expected_directory(const RequestContext& context,
-                                                                const BindingKey& key) {
-  const uint32_t thread_id = context.request.header.pid;
-  if (thread_id == kAnonymousThreadId || context.may_be_last_attempt) return std::nullopt;
-  const uint64_t node_id = threads_.access_record(thread_id, [&](const ThreadRecord& record) {
-    return record.latest.get_key() == key ? record.latest.node_id : 0;
-  });
-  const std::vector<DentryMirror::Link> chain = directories_.copy_chain(node_id);
-  return chain.empty() ? std::nullopt : std::optional(chain.front().inode);
+// Returns the directories of which the kernel may have one under `key` for this RMDIR or RENAME.
+std::vector<InodeNumber> PoolHandler::take_found_directories(const RequestContext& context,
+                                                             const BindingKey& key) {
+  const fuse_in_header& header = context.request.header;
+  std::vector<InodeNumber> directories;
+  if (header.pid == kAnonymousThreadId) {
+    directories = anonymous_lookups_.find_directories(key);
+  } else {
+    const uint64_t node_id = threads_.access_record(header.pid, [&](const ThreadRecord& record) {
+      return record.latest.get_key() == key ? record.latest.node_id : 0;
+    });
+    if (const auto chain = directories_.copy_chain(node_id); !chain.empty())
+      directories = {chain.front().inode};
+  }
+  anonymous_lookups_.record_directory_lock(header.nodeid);
+  if (key.parent_id != header.nodeid) anonymous_lookups_.record_directory_lock(key.parent_id);
+  return directories;
+}
+
+// After an RMDIR or RENAME, the kernel marks the directory that it has looked up as removed, even
+// if another host has moved that one away. So `remove` gets the one directory that it may remove,
+// and otherwise fails with ESTALE. The mark does no harm to a directory that is removed already.
+Result<void> PoolHandler::remove_found_directory(
+    const RequestContext& context, std::vector<InodeNumber> directories,
+    const std::function<Result<void>(std::optional<InodeNumber>)>& remove) {
+  const auto is_removed = [&](InodeNumber directory) {
+    const Result<Attributes> attributes =
+        file_system_.get_attributes({.stop_token = context.caller.stop_token}, directory);
+    return attributes ? attributes->link_count == 0 : attributes.error().code == ESTALE;
+  };
+  while (!directories.empty()) {
+    if (directories.size() == 1) {
+      Result<void> result = remove(directories.front());
+      if (result || result.error().code != ESTALE) return result;
+    }
+    if (std::erase_if(directories, is_removed) == 0) return make_error(ESTALE);
+  }
+  return remove(std::nullopt);
 }
 
 Reply PoolHandler::remove_entry(const RequestContext& context) {
   const BindingKey key = context.take_name();
   record_link_removal(context, key);
-  TRY(context.request.header.opcode == FUSE_RMDIR
-          ? file_system_.remove_directory(context.caller, context.node.inode, key.name,
-                                          find_expected_directory(context, key))
-          : file_system_.unlink(context.caller, context.node.inode, key.name));
-  if (context.request.header.opcode == FUSE_RMDIR) directories_.remove_name(key);
+  if (context.request.header.opcode == FUSE_UNLINK)
+    return make_empty_reply(file_system_.unlink(context.caller, context.node.inode, key.name));
+  const auto remove = [&](std::optional<InodeNumber> directory) {
+    return file_system_.remove_directory(context.caller, context.node.inode, key.name, directory);
+  };
+  TRY(remove_found_directory(context, take_found_directories(context, key), remove));
+  directories_.remove_name(key);
   return 0;
 }
 
@@ -139,16 +167,12 @@ Result<void> PoolHandler::save_named_file(const RequestContext& context, const B
 Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_parent_id,
                                 uint32_t flags) {
   const RenameMode mode = TRY(decode_rename_mode(flags));
-  RenameCondition condition = shortcuts_.make_rename_condition(context.request.header.pid);
+  const RenameCondition condition = shortcuts_.make_rename_condition(context.request.header.pid);
   const BindingKey source = context.take_name();
   const BindingKey target{target_parent_id, context.request.take_name()};
+  std::vector<InodeNumber> replaced_directories = take_found_directories(context, target);
   // A presumed source is a regular file, which replaces no directory.
-  if (const auto directory = find_expected_directory(context, target);
-      directory && mode == RenameMode::kReplace && !condition) {
-    condition = [directory](InodeNumber source_inode, InodeNumber target_inode) {
-      return source_inode == InodeNumber{} || target_inode == directory;
-    };
-  }
+  if (mode != RenameMode::kReplace || condition) replaced_directories.clear();
   record_link_removal(context, target);
   const auto [source_id, target_id] =
       threads_.access_record(context.request.header.pid, [&](ThreadRecord& record) {
@@ -156,12 +180,18 @@ Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_p
         record.end_system_call();
         return node_ids;
       });
-  anonymous_lookups_.record_directory_lock(target_parent_id);
   TRY(mount_monitor_.check_rename(source, target, mode, context.request.prepare_wait));
   TRY(save_named_file(context, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(context, target));
-  TRY(file_system_.rename(context.caller, context.node.inode, source.name,
-                          nodes_.get_info(target_parent_id).inode, target.name, mode, condition));
+  const auto rename = [&](std::optional<InodeNumber> directory) {
+    const auto is_directory_replaced = [&](InodeNumber source_inode, InodeNumber target_inode) {
+      return source_inode == InodeNumber{} || target_inode == directory;
+    };
+    return file_system_.rename(context.caller, context.node.inode, source.name,
+                               nodes_.get_info(target_parent_id).inode, target.name, mode,
+                               directory ? is_directory_replaced : condition);
+  };
+  TRY(remove_found_directory(context, std::move(replaced_directories), std::ref(rename)));
   directories_.move_name(source, target, mode, source_id, target_id);
   // A reply that moves a new ancestor below the renamed directory would now end in ELOOP. Until
   // this request ends, the kernel refuses that move with ESTALE instead, and repeats the call.

@@ -4,13 +4,33 @@
 
 namespace poolfs::fuse {
 
-void AnonymousLookups::record_name(const BindingKey& key, InodeNumber inode, uint64_t node_id) {
+void AnonymousLookups::record_name(const BindingKey& key, InodeNumber inode, uint64_t node_id,
+                                   bool is_directory) {
   const std::scoped_lock lock(mutex_);
   std::vector<Lookup>& lookups = add_node(inode, node_id).lookups;
   std::erase_if(lookups, [&](const Lookup& lookup) {
-    return lookup.name.get_key() == key || precedes_lock(lookup, lookup.name.parent_id);
+    const bool is_outdated =
+        lookup.name.get_key() == key || precedes_lock(lookup, lookup.name.parent_id);
+    if (is_outdated && is_directory) remove_directory_name(lookup.name);
+    return is_outdated;
   });
   lookups.push_back({{key.parent_id, std::string(key.name), inode}, ++sequence_number_});
+  if (is_directory) directory_names_.emplace(key.parent_id, key.name, inode);
+}
+
+std::vector<InodeNumber> AnonymousLookups::find_directories(const BindingKey& key) {
+  const std::scoped_lock lock(mutex_);
+  const auto is_current = [&](const Lookup& lookup) {
+    return lookup.name.get_key() == key && !precedes_lock(lookup, key.parent_id);
+  };
+  std::vector<InodeNumber> directories;
+  for (auto position = directory_names_.lower_bound({key.parent_id, std::string(key.name), {}});
+       position != directory_names_.end(); ++position) {
+    const auto& [parent_id, name, inode] = *position;
+    if (key != BindingKey{parent_id, name}) break;
+    if (std::ranges::any_of(records_.at(inode).lookups, is_current)) directories.push_back(inode);
+  }
+  return directories;
 }
 
 std::vector<FoundName> AnonymousLookups::find_rename_sources(const BindingKey& target,
@@ -101,7 +121,10 @@ void AnonymousLookups::remove_if_forgotten(uint64_t node_id, InodeNumber inode, 
   if (InodeRecord* record = find_record(inode)) {
     std::erase(record->node_ids, node_id);
     if (record->moved_node_id == node_id) record->moved_node_id = 0;
-    if (record->node_ids.empty()) records_.erase(inode);
+    if (record->node_ids.empty()) {
+      for (const Lookup& lookup : record->lookups) remove_directory_name(lookup.name);
+      records_.erase(inode);
+    }
   }
   is_empty_ = records_.empty();
   if (is_empty_) lock_sequence_numbers_.clear();
@@ -117,6 +140,10 @@ AnonymousLookups::InodeRecord& AnonymousLookups::add_node(InodeNumber inode, uin
 AnonymousLookups::InodeRecord* AnonymousLookups::find_record(InodeNumber inode) {
   const auto position = records_.find(inode);
   return position != records_.end() ? &position->second : nullptr;
+}
+
+void AnonymousLookups::remove_directory_name(const FoundName& name) {
+  directory_names_.erase({name.parent_id, name.name, name.inode});
 }
 
 bool AnonymousLookups::precedes_lock(const Lookup& lookup, uint64_t directory_id) const {

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <mutex>
 #include <optional>
+#include <set>
+#include <tuple>
 #include <unordered_map>
 #include <vector>
 
@@ -28,7 +30,10 @@ class AnonymousLookups {
   bool is_empty() const { return is_empty_; }
 
   // `node_id` must have been added to the NodeTable.
-  void record_name(const BindingKey& key, InodeNumber inode, uint64_t node_id);
+  void record_name(const BindingKey& key, InodeNumber inode, uint64_t node_id,
+                   bool is_directory = false);
+  // Returns each directory that a running rmdir or rename may have found under `key`.
+  std::vector<InodeNumber> find_directories(const BindingKey& key);
   // Returns the names of `inode` that may be the source of a running rename to `target`.
   std::vector<FoundName> find_rename_sources(const BindingKey& target, InodeNumber inode);
   // For a request other than a rename's LOOKUP that holds the kernel's lock of `directory_id`.
@@ -74,12 +79,15 @@ class AnonymousLookups {
 
   InodeRecord& add_node(InodeNumber inode, uint64_t node_id);
   InodeRecord* find_record(InodeNumber inode);
+  void remove_directory_name(const FoundName& name);
   bool precedes_lock(const Lookup& lookup, uint64_t directory_id) const;
 
   std::atomic<bool> is_empty_ = true;
   std::mutex mutex_;
   uint64_t sequence_number_ = 0;  // Of the latest Lookup.
   std::unordered_map<InodeNumber, InodeRecord> records_;
+  // The parent's node, the name and the inode of each Lookup of a directory.
+  std::set<std::tuple<uint64_t, std::string, InodeNumber>> directory_names_;
   // For each directory node, `sequence_number_` at the latest known acquisition of its lock.
   std::unordered_map<uint64_t, uint64_t> lock_sequence_numbers_;
   std::unordered_map<uint64_t, Alias> unused_aliases_;
