@@ -103,6 +103,7 @@ class File {
   friend class LockQueue;
   friend class MountSupport;
   friend class TransferSupport;
+  friend class UploadFile;
   explicit File(std::unique_ptr<OpenFile> state);
 
   std::unique_ptr<OpenFile> state_;
@@ -320,6 +321,7 @@ class FileSystem {
  private:
   friend class MountSupport;
   friend class TransferSupport;
+  friend class UploadFile;
   explicit FileSystem(std::unique_ptr<JoinedVolume> joined);
 
   std::unique_ptr<JoinedVolume> joined_;

@@ -5,7 +5,7 @@ namespace {
 
 TEST(AdmissionQueueTest, GrantsSlotsInArrivalOrder) {
   std::atomic<uint64_t> waiter_count = 0;
-  http::AdmissionQueue queue(2, waiter_count);
+  AdmissionQueue queue(2, waiter_count);
   const auto permanent_slot = queue.acquire_slot();
   std::vector<size_t> order;
   {

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-#include "frontend/http/bazel/digest_verifier.h"
+#include "frontend/cache/digest_verifier.h"
 #include "http_fixture.h"
 #include "support/test_pool.h"
 

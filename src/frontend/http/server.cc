@@ -7,19 +7,19 @@
 #include "common/net/http_connection.h"
 #include "common/net/release_listener.h"
 #include "frontend/http/methods/exchange.h"
+#include "frontend/http/methods/url_path.h"
 
 namespace poolfs::http {
 namespace {
 
 constexpr std::string_view kScheme = "http://";
-// With this first component, a client asks for a miss where the pool cannot answer.
 constexpr unsigned kIdleTimeoutSeconds = 120;
 
 void delete_exchange(void*, MHD_Connection*, void** state, MHD_RequestTerminationCode) {
   delete static_cast<Exchange*>(std::exchange(*state, nullptr));
 }
 
-// ObjectPath::parse() decodes the path.
+// parse_url_path() decodes the path.
 size_t keep_percent_encoding(void*, MHD_Connection*, char* text) { return strlen(text); }
 
 }  // namespace
@@ -43,7 +43,7 @@ Result<Listener> Listener::open(Options options) {
 }
 
 Server::Server(const Listener& listener, FileSystem& file_system, Statistics& statistics)
-    : file_system_(file_system),
+    : store_(file_system),
       statistics_(statistics),
       access_control_(listener.access_control),
       connections_(listener.max_connection_count) {}
@@ -143,11 +143,11 @@ Result<Request> Server::admit_request(MHD_Connection* connection, const RequestL
     handle->caller->stop_token = stop_source_.get_token();
   }
   connections_.record_admission(handle);
-  ObjectPath path = TRY(ObjectPath::parse(path_text));
+  ObjectPath path = TRY(parse_url_path(path_text));
   const PublishCondition condition = TRY(parse_preconditions(connection, is_change(method)));
-  return Request{file_system_,    *handle->caller,
-                 std::move(path), is_change(method) ? change_queue_ : read_queue_,
-                 condition,       access_control_.is_read_only()};
+  AdmissionQueue& queue = is_change(method) ? change_queue_ : read_queue_;
+  return Request{{store_, *handle->caller, std::move(path), queue, condition},
+                 access_control_.is_read_only()};
 }
 
 }  // namespace poolfs::http

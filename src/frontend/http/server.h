@@ -50,7 +50,7 @@ class Server {
   Result<Request> admit_request(MHD_Connection* connection, const RequestLine& line,
                                 const char* path_text);
 
-  FileSystem& file_system_;
+  const CacheStore store_;
   Statistics& statistics_;
   const AccessControl access_control_;
   ConnectionTable connections_;

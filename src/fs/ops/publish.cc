@@ -68,6 +68,12 @@ Result<InodeNumber> publish_content(Context& context, Inode& directory, std::str
   return bind_target(context, directory, target, inode);
 }
 
+// Returns the mode and the group of a file that publish_entry() stores in `directory`.
+auto compute_entry_permissions(const Context& context, const Inode& directory) {
+  return compute_child_mode_and_group(context.caller, directory,
+                                      S_IFREG | (directory.record.mode & DEFFILEMODE));
+}
+
 // Storing the inode writes its table slot, so a reclaimer that has loaded it as an orphan
 // conflicts.
 Result<InodeNumber> publish_open_file(Context& context, OpenFile& file, Inode& directory,
@@ -75,14 +81,29 @@ Result<InodeNumber> publish_open_file(Context& context, OpenFile& file, Inode& d
                                       bool inherits_permissions = false) {
   Target target = TRY(find_target(context, directory, name, condition));
   Inode inode = TRY(load_open_file(context, file));
-  if (inherits_permissions) {
-    std::tie(inode.record.mode, inode.record.gid) = compute_child_mode_and_group(
-        context.caller, directory, S_IFREG | (directory.record.mode & DEFFILEMODE));
-  }
+  if (inherits_permissions)
+    std::tie(inode.record.mode, inode.record.gid) = compute_entry_permissions(context, directory);
   TRY(add_first_link(context, inode));
   TRY(store_last_use(context, inode));
   mark_published_file(inode, directory);
   return bind_target(context, directory, target, inode);
+}
+
+// Returns kNoInode unless `name` refers to `inode`, and a new file would have the same attributes.
+// Every change of the name or of those attributes writes the change time, and so conflicts.
+Result<InodeNumber> renew_published_file(Context& context, Inode& inode, const Inode& directory,
+                                         std::string_view name, PublishCondition condition) {
+  const Target target = TRY(find_target(context, directory, name, condition));
+  const InodeRecord& record = inode.record;
+  const auto [mode, gid] = compute_entry_permissions(context, directory);
+  if (target.name.inode != record.number || record.parent != directory.record.number ||
+      record.link_count != 1 || record.has_flag(kHasExtendedAttributes) ||
+      record.uid != context.caller.uid || record.gid != gid || record.mode != mode) {
+    return kNoInode;
+  }
+  TRY(update_modify_time(context, inode));
+  context.effects.cache_event = CacheEvent::make(CacheEvent::kStore, record);
+  return record.number;
 }
 
 // Calls `publish` with the directories of `path`, the last of them and the last name, in one
@@ -163,6 +184,20 @@ Result<InodeNumber> File::publish_entry(const Caller& caller, InodeNumber start,
                              /*inherits_permissions=*/true);
   };
   return publish_at_path(state_->volume, caller, start, path, publish);
+}
+
+Result<bool> publish_shared_file(OpenFile& file, const Caller& caller, std::string_view path,
+                                 uint64_t size, PublishCondition condition) {
+  const auto publish = [&](Context& context, const PathDirectories&, Inode& directory,
+                           std::string_view name) -> Result<InodeNumber> {
+    Inode inode = TRY(load_open_file(context, file));
+    if (inode.record.size != size) return kNoInode;
+    if (!inode.record.is_unnamed())
+      return renew_published_file(context, inode, directory, name, condition);
+    return publish_open_file(context, file, directory, name, condition,
+                             /*inherits_permissions=*/true);
+  };
+  return TRY(publish_at_path(file.volume, caller, kRootInode, path, publish)) != kNoInode;
 }
 
 }  // namespace poolfs

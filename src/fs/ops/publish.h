@@ -1,4 +1,4 @@
-// The steps of a publication, which the Restorer shares.
+// The steps of a publication, which the Restorer and the CacheStore share.
 #pragma once
 
 #include "fs/directory/names.h"
@@ -16,4 +16,10 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
                            PublishCondition condition);
 // Stores `inode` under the name of `target`, and drops the link of the file that it replaces.
 Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode);
+// Like File::publish_entry(), for a `file` that other uploads may append to or publish. If it has
+// the name `path` already, only its times change. Returns false, and changes nothing, unless it has
+// `size` bytes and the result is that of publishing a new file.
+Result<bool> publish_shared_file(OpenFile& file, const Caller& caller, std::string_view path,
+                                 uint64_t size, PublishCondition condition);
+
 }  // namespace poolfs

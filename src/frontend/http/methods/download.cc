@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "frontend/http/bazel/action_result.h"
+#include "frontend/cache/action_result.h"
 
 namespace poolfs::http {
 namespace {
@@ -20,7 +20,7 @@ ssize_t read_download(void* download, uint64_t offset, char* buffer, size_t size
   auto& [request, object] = *static_cast<Download*>(download);
   const AdmissionQueue::Slot slot = request.queue.acquire_slot();
   const Result<size_t> count =
-      object.read_part(request, offset, std::as_writable_bytes(std::span(buffer, size)));
+      object.read_part(request.caller, offset, std::as_writable_bytes(std::span(buffer, size)));
   return count ? *count : MHD_CONTENT_READER_END_WITH_ERROR;
 } catch (const std::exception& error) {
   spdlog::error("ending a download after an exception: {}", error.what());
@@ -32,8 +32,8 @@ void delete_download(void* download) { delete static_cast<Download*>(download); 
 // `action_cache` is set if `path` names one of its action results.
 Result<ObjectReader> open_path(const Request& request, Method method, const std::string& path,
                                const std::optional<BazelCache>& action_cache) {
-  auto object = TRY(ObjectReader::open(
-      request, path, method == Method::kGet || action_cache ? kMaxWholeFileSize : 0));
+  auto object = TRY(request.store.open_object(
+      request.caller, path, method == Method::kGet || action_cache ? kMaxWholeFileSize : 0));
   if (action_cache) TRY(use_output_blobs(request, *action_cache, object));
   return object;
 }
@@ -60,7 +60,7 @@ Result<Response> download_object(const Request& request, Method method) {
   ObjectReader object = TRY(open_object(request, method));
   auto download = std::make_unique<Download>(Download{request, std::move(object)});
   const auto [allows_existing, allows_missing] = request.condition;
-  if (!allows_existing && !allows_missing) return make_error(ECANCELED);
+  if (!allows_existing && !allows_missing) return make_error(ErrorKind::kPreconditionFailed);
   const uint64_t size = download->object.get_size();
   const std::span<std::byte> prefix = download->object.get_prefix();
   // A buffer is sent in one system call with the headers.

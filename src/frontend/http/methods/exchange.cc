@@ -6,22 +6,15 @@
 #include "common/timestamp.h"
 #include "frontend/http/closed_client.h"
 #include "frontend/http/methods/download.h"
-#include "frontend/http/methods/object_reader.h"
+#include "frontend/http/methods/url_path.h"
 
 namespace poolfs::http {
 namespace {
 
 // The properties that a WebDAV client needs to tell a file from a directory.
 Result<Response> find_properties(const Request& request) {
-  const ObjectPath& path = request.path;
-  const auto location = request.find_location(path.get_depth());
-  if (!location && location.error().code == EPERM) return make_error(ENOENT);
-  const auto [directory, depth, child] = TRY(location);
-  const bool is_directory = depth == path.get_depth();
-  if (!is_directory && (depth < path.get_parent_depth() || !child || !S_ISREG(child->mode))) {
-    return make_error(ENOENT);
-  }
-  const Attributes& attributes = is_directory ? directory : *child;
+  const Attributes attributes = TRY(request.store.get_attributes(request.caller, request.path));
+  const bool is_directory = S_ISDIR(attributes.mode);
   return make_text_response(
       MHD_HTTP_MULTI_STATUS,
       fmt::format(R"(<?xml version="1.0" encoding="utf-8"?>
@@ -31,26 +24,10 @@ Result<Response> find_properties(const Request& request) {
 <D:resourcetype>{}</D:resourcetype>
 </D:prop><D:status>HTTP/1.1 200 OK</D:status></D:propstat></D:response></D:multistatus>
 )",
-                  path.encode_text(), is_directory ? "/" : "", attributes.size,
+                  encode_url_path(request.path), is_directory ? "/" : "", attributes.size,
                   fmt::gmtime(attributes.modify_time / kNanosecondsPerSecond),
                   is_directory ? "<D:collection/>" : ""),
       "application/xml");
-}
-
-Result<void> delete_object(const Request& request) {
-  const bool is_allowed = request.condition.allows_existing;
-  Result<void> result = make_error(ENOENT);
-  if (is_allowed) {
-    result =
-        request.file_system.unlink_entry(request.caller, kRootInode, request.path.format_text());
-    if (result || !is_missing_object(result.error())) return result;
-  }
-  // This refuses a path outside the cache trees.
-  const auto [directory, depth, child] =
-      TRY(request.find_location(request.path.get_parent_depth()));
-  if (result.error().code == EISDIR) return result;
-  const bool exists = depth == request.path.get_parent_depth() && child;
-  return make_error(!is_allowed && exists ? ECANCELED : ENOENT);
 }
 
 }  // namespace
@@ -69,7 +46,13 @@ int Exchange::get_socket() const {
 
 Result<void> Exchange::start_upload() {
   const std::optional<uint64_t> size = TRY(parse_upload_size(connection_));
-  return upload_.emplace(*request_).check_space(size.value_or(0));
+  upload_.emplace(*request_, size);
+  // A client that waits for permission to send its body can save the transfer.
+  if (find_header(connection_, MHD_HTTP_HEADER_EXPECT)) {
+    change_entry_->wait_for_abandoned_changes();
+    TRY(upload_->check_condition());
+  }
+  return upload_->check_space(size.value_or(0));
 }
 
 void Exchange::record_upload_result(Result<void> result) {
@@ -100,7 +83,7 @@ Result<Response> Exchange::execute_request(std::string_view http_version) {
   // after this check, such a request waits for `change_entry_`.
   if (is_change(method_)) TRY(check_client_is_open(get_socket(), http_version));
   if (upload_) {
-    TRY(upload_->publish_object());
+    TRY(upload_->commit_object());
     return make_text_response(MHD_HTTP_CREATED);
   }
   const AdmissionQueue::Slot slot = request.queue.acquire_slot();
@@ -112,13 +95,13 @@ Result<Response> Exchange::execute_request(std::string_view http_version) {
       if (find_header(connection_, MHD_HTTP_HEADER_DEPTH) == "0") return find_properties(request);
       return make_error(ENOSYS, "PROPFIND needs Depth: 0");
     case Method::kDelete:
-      TRY(delete_object(request));
+      TRY(request.store.remove_object(request.caller, request.path, request.condition));
       return make_text_response(MHD_HTTP_NO_CONTENT);
     case Method::kMkcol:
       if (!request.condition.allows_existing || !request.condition.allows_missing) {
         return make_error(EINVAL, "a MKCOL with a precondition is not supported");
       }
-      TRY(make_directories(request, request.path.get_depth()));
+      TRY(request.store.make_directories(request.caller, request.path));
       return make_text_response(MHD_HTTP_CREATED);
     default:
       return make_error(ENOSYS, "the methods are GET, HEAD, PUT, DELETE, PROPFIND and MKCOL");

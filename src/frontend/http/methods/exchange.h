@@ -2,8 +2,9 @@
 
 #include <chrono>
 
+#include "frontend/cache/buffered_upload.h"
 #include "frontend/http/change_table.h"
-#include "frontend/http/methods/upload.h"
+#include "frontend/http/methods/request.h"
 
 namespace poolfs::http {
 
@@ -33,7 +34,7 @@ class Exchange {
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   Result<Request> request_;
   std::optional<ChangeTable::Entry> change_entry_;
-  std::optional<Upload> upload_;  // Of a PUT that has not failed.
+  std::optional<BufferedUpload> upload_;  // Of a PUT that has not failed.
 };
 
 }  // namespace poolfs::http

@@ -1,7 +1,5 @@
 #include "frontend/http/methods/request.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 
 namespace poolfs::http {
@@ -48,21 +46,6 @@ unsigned get_status_code(Method method, int error_code) {
 Method parse_method(std::string_view name) {
   return static_cast<Method>(std::find(kMethodNames.begin(), kMethodNames.end() - 1, name) -
                              kMethodNames.begin());
-}
-
-Result<ObjectLocation> Request::find_location(size_t max_depth) const {
-  const std::string text = path.format_text();
-  const ResolvedPaths resolved = TRY(
-      file_system.resolve_paths(caller, {.paths = {&text, 1}, .purpose = PathPurpose::kRemove}));
-  ObjectLocation location{resolved.directory};
-  for (const PathStep& step : resolved.steps) {
-    if (!step.attributes && step.attributes.error().code == ENOENT) break;
-    location.child = TRY(step.attributes);
-    if (location.depth == max_depth || !S_ISDIR(location.child->mode)) break;
-    location = {*location.child, location.depth + 1};
-  }
-  if (location.directory.cache_tree != 0) return location;
-  return make_error(EPERM, "{} is in no cache tree; see `poolfs cache create`", path.encode_text());
 }
 
 Response::Response(unsigned status_code, MHD_Response* new_body, uint64_t body_size,

@@ -7,10 +7,8 @@
 #include <memory>
 #include <optional>
 
-#include "frontend/http/admission_queue.h"
+#include "frontend/cache/cache_request.h"
 #include "frontend/http/methods/headers.h"
-#include "frontend/http/methods/object_path.h"
-#include "poolfs/file_system.h"
 
 namespace poolfs::http {
 
@@ -23,24 +21,8 @@ inline bool is_change(Method method) {
   return method == Method::kPut || method == Method::kDelete || method == Method::kMkcol;
 }
 
-// How much of a path exists.
-struct ObjectLocation {
-  Attributes directory;  // Of the first `depth` components.
-  size_t depth = 0;
-  std::optional<Attributes> child{};  // Of the next component.
-};
-
 // A request that AccessControl has admitted.
-struct Request {
-  // Descends through at most `max_depth` directories, in one transaction. Fails with EPERM if the
-  // last of them is in no cache tree.
-  Result<ObjectLocation> find_location(size_t max_depth) const;
-
-  FileSystem& file_system;
-  Caller caller;
-  ObjectPath path;
-  AdmissionQueue& queue;  // Each call of `file_system` needs one of its slots.
-  PublishCondition condition;
+struct Request : CacheRequest {
   bool is_listener_read_only = false;
 };
 

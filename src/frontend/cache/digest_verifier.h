@@ -9,7 +9,7 @@
 
 #include "common/result.h"
 
-namespace poolfs::http {
+namespace poolfs {
 
 // True for lowercase hexadecimal text with the length of SHA-1, SHA-256, BLAKE3, SHA-384 or
 // SHA-512.
@@ -34,4 +34,4 @@ class DigestVerifier {
   blake3_hasher blake3_;
 };
 
-}  // namespace poolfs::http
+}  // namespace poolfs

@@ -4,9 +4,9 @@
 
 #include <optional>
 
-#include "frontend/http/methods/request.h"
+#include "frontend/cache/cache_request.h"
 
-namespace poolfs::http {
+namespace poolfs {
 
 inline constexpr std::string_view kActionDirectory = "ac";
 inline constexpr std::string_view kBlobDirectory = "cas";
@@ -23,6 +23,6 @@ std::optional<BazelCache> find_bazel_cache(const ObjectPath& path, std::string_v
 // Returns the cache of which the request names an action result. If ROOT is itself named like a
 // KIND and DIGEST starts with "ac", the path fits both layouts. The directory ROOT/cas then
 // decides.
-Result<std::optional<BazelCache>> find_action_cache(const Request& request);
+Result<std::optional<BazelCache>> find_action_cache(const CacheRequest& request);
 
-}  // namespace poolfs::http
+}  // namespace poolfs

@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-namespace poolfs::http {
+namespace poolfs {
 
 // A semaphore that grants its slots in arrival order. Thread-safe. The holder of a slot must wait
 // only for the pool: never for a client, and never for another slot.
@@ -54,4 +54,4 @@ class AdmissionQueue {
   std::deque<std::promise<void>> waiters_;
 };
 
-}  // namespace poolfs::http
+}  // namespace poolfs

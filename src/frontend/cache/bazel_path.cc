@@ -1,8 +1,8 @@
-#include "frontend/http/bazel/bazel_path.h"
+#include "frontend/cache/bazel_path.h"
 
-#include "frontend/http/bazel/digest_verifier.h"
+#include "frontend/cache/digest_verifier.h"
 
-namespace poolfs::http {
+namespace poolfs {
 namespace {
 
 constexpr size_t kPrefixLength = 2;
@@ -32,17 +32,17 @@ std::optional<BazelCache> find_bazel_cache(const ObjectPath& path, std::string_v
   return cache;
 }
 
-Result<std::optional<BazelCache>> find_action_cache(const Request& request) {
+Result<std::optional<BazelCache>> find_action_cache(const CacheRequest& request) {
   const ObjectPath& path = request.path;
   for (const std::string_view kind : {kActionDirectory, kBlobDirectory}) {
     if (!path.get_name().starts_with(kActionDirectory)) break;
     const auto disk_cache = find_bazel_cache(path, kind);
     if (!disk_cache || !disk_cache->has_disk_layout) continue;
-    const auto location = request.find_location(path.get_depth() - 2);
-    if (!location && location.error().code == EPERM) break;
-    const auto [root, depth, child] = TRY(location);
-    if (depth < path.get_depth() - 2) break;
-    const auto blobs = request.file_system.lookup(request.caller, root.inode, kBlobDirectory);
+    std::vector<std::string> components = path.get_components();
+    components.pop_back();
+    components.back() = kBlobDirectory;
+    const auto blobs =
+        request.store.get_attributes(request.caller, TRY(ObjectPath::create(components)));
     if (!blobs && blobs.error().code == ENOENT) break;
     TRY(blobs);
     return BazelCache{fmt::format("{}/{}", disk_cache->root, kind)};
@@ -50,4 +50,4 @@ Result<std::optional<BazelCache>> find_action_cache(const Request& request) {
   return find_bazel_cache(path, kActionDirectory);
 }
 
-}  // namespace poolfs::http
+}  // namespace poolfs

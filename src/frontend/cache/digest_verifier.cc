@@ -1,10 +1,10 @@
-#include "frontend/http/bazel/digest_verifier.h"
+#include "frontend/cache/digest_verifier.h"
 
 #include <fmt/format.h>
 
 #include <array>
 
-namespace poolfs::http {
+namespace poolfs {
 namespace {
 
 const EVP_MD* find_sha_function(size_t digit_count) {
@@ -55,4 +55,4 @@ Result<void> DigestVerifier::check_digest(std::span<const std::byte> last_data) 
   return make_error(EINVAL, "the body does not have the SHA or BLAKE3 digest {}", digest_);
 }
 
-}  // namespace poolfs::http
+}  // namespace poolfs

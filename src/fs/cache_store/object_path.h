@@ -5,13 +5,13 @@
 
 #include "common/result.h"
 
-namespace poolfs::http {
+namespace poolfs {
 
 // A path from the root of the pool. No component is empty, "." or "..", or has a slash or a NUL.
 class ObjectPath {
  public:
-  // `target` is the path of a URL, still percent-encoded and without the query.
-  static Result<ObjectPath> parse(std::string_view target);
+  // Fails with EINVAL for an invalid component, and with ENAMETOOLONG beyond the limits.
+  static Result<ObjectPath> create(std::vector<std::string> components);
 
   const std::vector<std::string>& get_components() const { return components_; }
   // The root has the name ".", and is its own parent.
@@ -20,8 +20,6 @@ class ObjectPath {
   size_t get_depth() const { return components_.size(); }
   // Returns the components, each after a slash.
   std::string format_text() const;
-  // Percent-encodes everything that has a meaning in a URL or in XML.
-  std::string encode_text() const;
 
  private:
   static constexpr size_t kMaxDepth = 256;  // The limit of FileSystem::read_file().
@@ -29,4 +27,4 @@ class ObjectPath {
   std::vector<std::string> components_;
 };
 
-}  // namespace poolfs::http
+}  // namespace poolfs

@@ -1,13 +1,13 @@
-#include "frontend/http/bazel/action_result.h"
+#include "frontend/cache/action_result.h"
 
 #include <algorithm>
 #include <protozero/pbf_reader.hpp>
 #include <set>
 
 #include "common/thread/parallel_tasks.h"
-#include "frontend/http/bazel/digest_verifier.h"
+#include "frontend/cache/digest_verifier.h"
 
-namespace poolfs::http {
+namespace poolfs {
 namespace {
 
 // About 600,000 files.
@@ -73,15 +73,16 @@ std::optional<std::set<Digest>> parse_digests(std::string_view message,
   return digests;
 }
 
-Result<std::string> read_blob(const Request& request, const BazelCache& cache,
+Result<std::string> read_blob(const CacheRequest& request, const BazelCache& cache,
                               const Digest& digest) {
   if (digest.size > kMaxMessageSize) return make_error(ENOENT);
-  auto blob = TRY(ObjectReader::open(request, cache.format_path(kBlobDirectory, digest.hash)));
+  auto blob = TRY(
+      request.store.open_object(request.caller, cache.format_path(kBlobDirectory, digest.hash)));
   if (blob.get_size() != digest.size) return make_error(ENOENT);
-  return blob.read_all(request);
+  return blob.read_all(request.caller);
 }
 
-Result<std::set<Digest>> read_tree(const Request& request, const BazelCache& cache,
+Result<std::set<Digest>> read_tree(const CacheRequest& request, const BazelCache& cache,
                                    const Digest& digest) {
   auto files = parse_digests(TRY(read_blob(request, cache, digest)),
                              {{kTreeRoot, kDirectoryFiles, kFileNodeDigest},
@@ -91,7 +92,7 @@ Result<std::set<Digest>> read_tree(const Request& request, const BazelCache& cac
 }
 
 // Adds the Directory messages `pending`, and everything below them, to `blobs`.
-Result<void> add_directories(const Request& request, const BazelCache& cache,
+Result<void> add_directories(const CacheRequest& request, const BazelCache& cache,
                              std::set<Digest> pending, std::set<Digest>& blobs) {
   std::set<Digest> visited;
   while (!pending.empty()) {
@@ -108,7 +109,7 @@ Result<void> add_directories(const Request& request, const BazelCache& cache,
   return {};
 }
 
-Result<void> use_blobs(const Request& request, const BazelCache& cache, std::set<Digest> blobs,
+Result<void> use_blobs(const CacheRequest& request, const BazelCache& cache, std::set<Digest> blobs,
                        const std::vector<Digest>& trees) {
   std::mutex mutex;
   const auto add_tree = [&](size_t index) -> Result<void> {
@@ -118,22 +119,22 @@ Result<void> use_blobs(const Request& request, const BazelCache& cache, std::set
     blobs.insert(trees[index]);
     return {};
   };
-  TRY(run_parallel_tasks(trees.size(), request.file_system.is_remote() ? kConcurrentTreeCount : 1,
+  TRY(run_parallel_tasks(trees.size(), request.store.is_remote() ? kConcurrentTreeCount : 1,
                          add_tree));
   std::vector<std::string> paths;
   paths.reserve(blobs.size());
   for (const Digest& blob : blobs) paths.push_back(cache.format_path(kBlobDirectory, blob.hash));
-  const std::vector<uint64_t> sizes = TRY(request.file_system.use_files(request.caller, paths));
+  const std::vector<uint64_t> sizes = TRY(request.store.record_uses(request.caller, paths));
   if (!std::ranges::equal(sizes, blobs, {}, {}, &Digest::size)) return make_error(ENOENT);
   return {};
 }
 
 }  // namespace
 
-Result<void> use_output_blobs(const Request& request, const BazelCache& cache,
+Result<void> use_output_blobs(const CacheRequest& request, const BazelCache& cache,
                               ObjectReader& object) {
   if (object.get_size() > kMaxMessageSize) return {};
-  const std::string message = TRY(object.read_all(request));
+  const std::string message = TRY(object.read_all(request.caller));
   auto blobs = parse_digests(message, {{kActionResultOutputFiles, kOutputFileDigest},
                                        {kActionResultStdoutDigest},
                                        {kActionResultStderrDigest}});
@@ -147,9 +148,8 @@ Result<void> use_output_blobs(const Request& request, const BazelCache& cache,
   auto result =
       trees->empty() ? add_directories(request, cache, *directories, *blobs) : Result<void>();
   if (result) result = use_blobs(request, cache, std::move(*blobs), {trees->begin(), trees->end()});
-  if (result || !(is_missing_object(result.error()) || result.error().code == EACCES))
-    return result;
+  if (result || (result.error().code != ENOENT && result.error().code != EACCES)) return result;
   return make_error(ENOENT, "a blob of this action result is missing, unreadable or damaged");
 }
 
-}  // namespace poolfs::http
+}  // namespace poolfs

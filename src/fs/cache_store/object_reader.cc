@@ -1,10 +1,12 @@
-#include "frontend/http/methods/object_reader.h"
+#include "fs/cache_store/object_reader.h"
 
 #include <xxhash.h>
 
 #include <algorithm>
 
-namespace poolfs::http {
+#include "fs/cache_store/object_location.h"
+
+namespace poolfs {
 namespace {
 
 std::array<uint64_t, 2> compute_hash(std::span<const std::byte> bytes) {
@@ -14,18 +16,14 @@ std::array<uint64_t, 2> compute_hash(std::span<const std::byte> bytes) {
 
 }  // namespace
 
-bool is_missing_object(const Error& error) {
-  return std::ranges::count(std::array{ENOENT, ENOTDIR, EXDEV, ELOOP, EISDIR, ENXIO}, error.code) >
-         0;
-}
-
-Result<ObjectReader> ObjectReader::open(const Request& request, std::string_view path,
-                                        size_t prefix_size) {
+Result<ObjectReader> ObjectReader::open(FileSystem& file_system, const Caller& caller,
+                                        std::string_view path, size_t prefix_size) {
   ObjectReader reader;
+  reader.file_system_ = &file_system;
   reader.prefix_ = std::make_unique_for_overwrite<std::byte[]>(prefix_size);
-  const auto content = request.file_system.read_file(
-      request.caller, path, {reader.prefix_.get(), prefix_size},
-      /*requires_cache_tree=*/true, prefix_size > 0 ? &reader.file_ : nullptr);
+  const auto content = file_system.read_file(caller, path, {reader.prefix_.get(), prefix_size},
+                                             /*requires_cache_tree=*/true,
+                                             prefix_size > 0 ? &reader.file_ : nullptr);
   if (!content && is_missing_object(content.error())) return make_error(ENOENT);
   reader.content_ = TRY(content);
   if (!reader.file_) return reader;
@@ -35,18 +33,18 @@ Result<ObjectReader> ObjectReader::open(const Request& request, std::string_view
   return reader;
 }
 
-Result<std::string> ObjectReader::read_all(const Request& request) {
+Result<std::string> ObjectReader::read_all(const Caller& caller) {
   std::string text(get_size(), '\0');
   const std::span<std::byte> bytes = std::as_writable_bytes(std::span(text));
   std::ranges::copy(get_prefix(), bytes.begin());
   for (size_t offset = content_.read_size; offset < get_size();) {
     const size_t size = std::min<uint64_t>(get_size() - offset, kMaxWholeFileSize);
-    offset += TRY(read_open_file(request, offset, bytes.subspan(offset, size)));
+    offset += TRY(read_open_file(caller, offset, bytes.subspan(offset, size)));
   }
   return text;
 }
 
-Result<size_t> ObjectReader::read_part(const Request& request, uint64_t offset,
+Result<size_t> ObjectReader::read_part(const Caller& caller, uint64_t offset,
                                        std::span<std::byte> output) {
   if (offset < content_.read_size) {
     const size_t count = std::min(output.size(), content_.read_size - offset);
@@ -54,23 +52,23 @@ Result<size_t> ObjectReader::read_part(const Request& request, uint64_t offset,
     return count;
   }
   prefix_.reset();
-  return read_open_file(request, offset, output);
+  return read_open_file(caller, offset, output);
 }
 
-Result<size_t> ObjectReader::read_open_file(const Request& request, uint64_t offset,
+Result<size_t> ObjectReader::read_open_file(const Caller& caller, uint64_t offset,
                                             std::span<std::byte> output) {
-  const size_t count = TRY(file_->read(request.caller, offset, output));
+  const size_t count = TRY(file_->read(caller, offset, output));
   if (count == 0) return make_error(ESTALE);
   if (content_.attributes.is_immutable) return count;
   digests_.push_back({offset, count, compute_hash(output.first(count))});
-  TRY(check_attributes(request));
-  if (offset + count >= get_size()) TRY(check_digests(request));
+  TRY(check_attributes(caller));
+  if (offset + count >= get_size()) TRY(check_digests(caller));
   return count;
 }
 
-Result<void> ObjectReader::check_attributes(const Request& request) {
+Result<void> ObjectReader::check_attributes(const Caller& caller) {
   Attributes& known = content_.attributes;
-  const Attributes current = TRY(request.file_system.get_attributes(request.caller, known.inode));
+  const Attributes current = TRY(file_system_->get_attributes(caller, known.inode));
   if (std::tie(current.size, current.mode, current.uid, current.gid) !=
       std::tie(known.size, known.mode, known.uid, known.gid)) {
     return make_error(ESTALE);
@@ -88,15 +86,15 @@ Result<void> ObjectReader::check_attributes(const Request& request) {
 
 // The body of a file that is written in place must not mix two versions, even if the writer
 // restores its time. But each store of the inode changes the version, so only the content can tell.
-Result<void> ObjectReader::check_digests(const Request& request) {
+Result<void> ObjectReader::check_digests(const Caller& caller) {
   if (!std::exchange(has_new_version_, false)) return {};
   std::vector<std::byte> bytes;
   for (const PartDigest& digest : digests_) {
     bytes.resize(digest.size);
-    bytes.resize(TRY(file_->read(request.caller, digest.offset, bytes)));
+    bytes.resize(TRY(file_->read(caller, digest.offset, bytes)));
     if (compute_hash(bytes) != digest.hash) return make_error(ESTALE);
   }
-  return check_attributes(request);
+  return check_attributes(caller);
 }
 
-}  // namespace poolfs::http
+}  // namespace poolfs

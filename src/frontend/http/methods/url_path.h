@@ -1,0 +1,12 @@
+#pragma once
+
+#include "fs/cache_store/object_path.h"
+
+namespace poolfs::http {
+
+// `target` is the path of a URL, still percent-encoded and without the query.
+Result<ObjectPath> parse_url_path(std::string_view target);
+// Percent-encodes everything that has a meaning in a URL or in XML.
+std::string encode_url_path(const ObjectPath& path);
+
+}  // namespace poolfs::http

@@ -1,0 +1,47 @@
+// The storage of a cache server, whatever its protocol. See journal/cache-store.md.
+#pragma once
+
+#include "fs/cache_store/object_reader.h"
+#include "fs/cache_store/upload.h"
+
+namespace poolfs {
+
+// An *object* is a regular file in a directory of a cache tree. A read of anything else gives
+// ENOENT, and a change outside every tree gives EPERM. Thread-safe. It starts no thread, and each
+// call waits only for the pool, so admission and buffering are the caller's.
+class CacheStore {
+ public:
+  // `file_system` must outlive the store, and its readers and uploads.
+  explicit CacheStore(FileSystem& file_system) : file_system_(file_system) {}
+
+  // True if calls wait for a network.
+  bool is_remote() const { return file_system_.is_remote(); }
+
+  // Reads up to `prefix_size` bytes in the same step, and records the use. With a `prefix_size` of
+  // 0, the reader gives only the attributes.
+  Result<ObjectReader> open_object(const Caller& caller, std::string_view path,
+                                   size_t prefix_size = kMaxWholeFileSize) const {
+    return ObjectReader::open(file_system_, caller, path, prefix_size);
+  }
+  // Does not access the pool.
+  Upload begin_upload(const Caller& caller, ObjectPath path,
+                      const UploadOptions& options = {}) const {
+    return {{file_system_, caller, std::move(path)}, options};
+  }
+  // Fails with EISDIR for a directory. Only `condition.allows_existing` matters.
+  Result<void> remove_object(const Caller& caller, const ObjectPath& path,
+                             PublishCondition condition = {}) const;
+  // Returns the size of each object. Their uses are in the pool when the call returns.
+  Result<std::vector<uint64_t>> record_uses(const Caller& caller,
+                                            std::span<const std::string> paths) const;
+
+  // For an object, or a directory of a cache tree. It is no use of the object.
+  Result<Attributes> get_attributes(const Caller& caller, const ObjectPath& path) const;
+  // Creates the directory `path` and its missing ancestors.
+  Result<void> make_directories(const Caller& caller, const ObjectPath& path) const;
+
+ private:
+  FileSystem& file_system_;
+};
+
+}  // namespace poolfs

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+
+#include "poolfs/file_system.h"
+
+namespace poolfs {
+
+// One version of an object. A read fails with ESTALE once a mutable file has been written. Used by
+// one thread at a time.
+class ObjectReader {
+ public:
+  // See CacheStore::open_object().
+  static Result<ObjectReader> open(FileSystem& file_system, const Caller& caller,
+                                   std::string_view path, size_t prefix_size);
+
+  const Attributes& get_attributes() const { return content_.attributes; }
+  uint64_t get_size() const { return content_.attributes.size; }
+  std::span<std::byte> get_prefix() const { return {prefix_.get(), content_.read_size}; }
+  // Returns a copy of the whole file. read_part() then gives the same bytes, or fails.
+  Result<std::string> read_all(const Caller& caller);
+  // For increasing offsets. Frees the prefix once `offset` is beyond it.
+  Result<size_t> read_part(const Caller& caller, uint64_t offset, std::span<std::byte> output);
+
+ private:
+  struct PartDigest {
+    uint64_t offset;
+    size_t size;
+    std::array<uint64_t, 2> hash;
+  };
+
+  Result<size_t> read_open_file(const Caller& caller, uint64_t offset, std::span<std::byte> output);
+  Result<void> check_attributes(const Caller& caller);
+  Result<void> check_digests(const Caller& caller);
+
+  FileSystem* file_system_ = nullptr;
+  FileContent content_;
+  std::unique_ptr<std::byte[]> prefix_;  // The first `content_.read_size` bytes.
+  std::optional<File> file_;             // For the rest.
+  std::vector<PartDigest> digests_;      // Of everything read from a mutable `file_`.
+  bool has_new_version_ = false;         // Since the first of `digests_` was computed or checked.
+};
+
+}  // namespace poolfs

@@ -1,0 +1,59 @@
+#include "fs/cache_store/upload.h"
+
+namespace poolfs {
+namespace {
+
+Result<uint64_t> load_free_size(const ObjectAccess& access) {
+  const Usage blocks = TRY(access.file_system.get_space_usage(access.caller)).data_blocks;
+  return (blocks.capacity - blocks.used) * kBlockSize;
+}
+
+}  // namespace
+
+Result<void> Upload::check_condition() const {
+  if (condition_.allows_existing && condition_.allows_missing) return {};
+  const bool exists = TRY(file_.get_access().find_object()).has_value();
+  if (exists ? condition_.allows_existing : condition_.allows_missing) return {};
+  return make_error(ErrorKind::kPreconditionFailed);
+}
+
+Result<uint64_t> Upload::load_max_size(uint64_t size) {
+  const ObjectAccess& access = file_.get_access();
+  const uint16_t tree =
+      TRY(access.find_location(access.path.get_parent_depth())).directory.cache_tree;
+  if (TRY(access.file_system.can_evict_for_file(access.caller, tree, size))) return kMaxFileSize;
+  const uint64_t max_size = file_.get_size() + TRY(load_free_size(access));
+  if (size <= max_size) return max_size;
+  TRY(access.file_system.reclaim_space(ReclaimScope::kOrphans));
+  // In this order, a part that a racing upload stores meanwhile is not missed.
+  const uint64_t free_size = TRY(load_free_size(access));
+  return free_size + TRY(file_.load_stored_size());
+}
+
+Result<void> Upload::check_space(uint64_t size) {
+  if (!needs_space_check(size)) return {};
+  if (!std::exchange(has_loaded_max_size_, true)) max_size_ = TRY(load_max_size(size));
+  if (size <= max_size_) return {};
+  return make_error(ENOSPC, "the object has at least {} bytes, and the pool has {} free", size,
+                    max_size_);
+}
+
+Result<void> Upload::write_part(std::span<const std::byte> data) {
+  TRY(check_space(file_.get_size() + data.size()));
+  return file_.append_data(data, /*is_last=*/false);
+}
+
+Result<void> Upload::commit_object(std::span<const std::byte> last_data) {
+  const ObjectAccess& access = file_.get_access();
+  if (!file_.is_open() && last_data.size() <= kMaxWholeFileSize) {
+    const auto result = access.file_system.publish_entry(
+        access.caller, kRootInode, access.path.format_text(), last_data, condition_);
+    if (result || !is_missing_object(result.error())) return result.map([](InodeNumber) {});
+  }
+  // The content takes its space before any directory is created, so a refusal leaves none.
+  TRY(check_space(file_.get_size() + last_data.size()));
+  TRY(file_.append_data(last_data, /*is_last=*/true));
+  return file_.publish_file(condition_);
+}
+
+}  // namespace poolfs

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "fs/cache_store/upload_file.h"
+
+namespace poolfs {
+
+struct UploadOptions {
+  // The size of the object, if that is known. It only decides whether the file is shared.
+  std::optional<uint64_t> size{};
+  PublishCondition condition{};
+};
+
+// An object that is being stored. It changes no directory before commit_object(), so destruction or
+// a crash leaves nothing. Used by one thread at a time. After an error it may only be destroyed.
+class Upload {
+ public:
+  Upload(ObjectAccess access, const UploadOptions& options)
+      : file_(std::move(access), options.size), condition_(options.condition) {}
+
+  // True if destruction accesses the pool.
+  bool has_open_file() const { return file_.is_open(); }
+  // Fails with ErrorKind::kPreconditionFailed if the condition is false now.
+  Result<void> check_condition() const;
+  // False if check_space(size) would succeed without accessing the pool. May run beside a
+  // write_part() for which it was false.
+  bool needs_space_check(uint64_t size) const { return size > max_size_; }
+  // Fails with ENOSPC if an object of `size` bytes needs more than the pool had free when the
+  // upload became large. Otherwise `prune` would make room for it until the cache is empty.
+  // A tree with a budget makes room, and has its own limit for a file (EFBIG).
+  Result<void> check_space(uint64_t size);
+
+  // Stores a part of the object other than the last.
+  Result<void> write_part(std::span<const std::byte> data);
+  // Publishes the object atomically as an immutable file, and creates missing directories. Without
+  // earlier parts, up to kMaxWholeFileSize bytes take one transaction.
+  Result<void> commit_object(std::span<const std::byte> last_data);
+
+ private:
+  // Loading the free space reads 200 kB of a pool for 256 hosts.
+  static constexpr uint64_t kMaxUncheckedSize = uint64_t{8} << 20;
+
+  Result<uint64_t> load_max_size(uint64_t size);
+
+  UploadFile file_;
+  PublishCondition condition_;
+  uint64_t max_size_ = kMaxUncheckedSize;
+  bool has_loaded_max_size_ = false;
+};
+
+}  // namespace poolfs

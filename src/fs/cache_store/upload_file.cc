@@ -1,0 +1,179 @@
+#include "fs/cache_store/upload_file.h"
+
+#include <fcntl.h>
+#include <xxhash.h>
+
+#include "fs/ops/publish.h"
+
+namespace poolfs {
+namespace {
+
+// Sharing costs an upload three more round trips. It is skipped for an object below this fraction
+// of the pool, of which a hundred copies take a quarter of the space that eviction keeps free.
+constexpr uint64_t kMinSharedSizeDivisor = 4096;
+
+// Sharing is optional, so only the end of a wait for the pool fails the upload.
+template <typename T>
+Result<std::optional<T>> discard_permanent_error(Result<T> result) {
+  if (result) return std::optional(std::move(*result));
+  if (is_temporary(result.error())) return tl::make_unexpected(std::move(result.error()));
+  return std::nullopt;
+}
+
+FileLock make_announcement(uint64_t key, LockType type, InodeNumber inode = kNoInode) {
+  return {.type = type, .owner = to_integer(inode), .first_byte = key, .last_byte = key};
+}
+
+}  // namespace
+
+bool UploadFile::should_share() const {
+  const uint64_t heap_size = access_.file_system.volume_->get_layout().get_data_heap().size;
+  return declared_size_.value_or(UINT64_MAX) >= heap_size / kMinSharedSizeDivisor;
+}
+
+uint64_t UploadFile::compute_key(std::span<const std::byte> next_data) const {
+  const InodeNumber previous_inode = size_ > 0 ? file_->get_initial_attributes().inode : kNoInode;
+  const std::string text =
+      fmt::format("{} {} {} {} {}", access_.caller.uid, declared_size_.value_or(0),
+                  to_integer(previous_inode), size_, access_.path.format_text());
+  const uint64_t seed = XXH3_64bits(next_data.data(), next_data.size());
+  return XXH3_64bits_withSeed(text.data(), text.size(), seed) & FileLock().last_byte;
+}
+
+Result<File> UploadFile::create_file() const {
+  // A missing directory will inherit the mode and group that the file takes from this one.
+  return retry_directory_races([&]() -> Result<File> {
+    const Attributes directory =
+        TRY(access_.find_location(access_.path.get_parent_depth())).directory;
+    return access_.file_system.create_unnamed_file(access_.caller, directory.inode,
+                                                   directory.mode & DEFFILEMODE);
+  });
+}
+
+Result<std::optional<File>> UploadFile::open_shared_file(InodeNumber inode) const {
+  auto result = access_.file_system.open(access_.caller, inode, O_RDWR | O_NOATIME);
+  if (!result && result.error().code == EPERM)
+    result = access_.file_system.open(access_.caller, inode, O_RDONLY | O_NOATIME);
+  std::optional<File> file = TRY(discard_permanent_error(std::move(result)));
+  if (!file) return file;
+  const Attributes& attributes = file->get_initial_attributes();
+  if (attributes.uid != access_.caller.uid ||
+      (!attributes.is_immutable && attributes.link_count > 0))
+    file.reset();
+  return file;
+}
+
+Result<std::optional<File>> UploadFile::open_published_file() const {
+  const std::optional<Attributes> object = TRY(access_.find_object());
+  if (!object || !object->is_immutable || object->size != declared_size_.value_or(object->size))
+    return std::nullopt;
+  return open_shared_file(object->inode);
+}
+
+Result<std::optional<File>> UploadFile::open_announced_file(File& root, uint64_t key) const {
+  const auto lock = TRY(discard_permanent_error(
+      root.find_conflicting_lock(access_.caller, make_announcement(key, LockType::kShared))));
+  if (!lock || !*lock) return std::nullopt;
+  return open_shared_file(InodeNumber{(*lock)->owner});
+}
+
+Result<File> UploadFile::open_or_announce_file(std::span<const std::byte> next_data) {
+  const bool is_first_file = !file_;
+  if (is_first_file) {
+    if (auto file = TRY(open_published_file())) return std::move(*file);
+  }
+  File new_file = TRY(create_file());
+  File root = TRY(access_.file_system.open(access_.caller, kRootInode, O_PATH));
+  const uint64_t key = compute_key(next_data);
+  const FileLock lock =
+      make_announcement(key, LockType::kExclusive, new_file.get_initial_attributes().inode);
+  const Result<void> result = root.set_lock(access_.caller, lock, /*should_wait=*/false);
+  if (result) {
+    announcements_.push_back(std::move(root));
+    return new_file;
+  }
+  if (is_temporary(result.error())) return tl::make_unexpected(result.error());
+  std::optional<File> file = TRY(open_announced_file(root, key));
+  // The announcer may have finished since set_lock().
+  if (!file && is_first_file) file = TRY(open_published_file());
+  return std::move(file).value_or(std::move(new_file));
+}
+
+Result<uint64_t> UploadFile::load_stored_size() {
+  if (file_) {
+    const InodeNumber inode = file_->get_initial_attributes().inode;
+    return TRY(access_.file_system.get_attributes(access_.caller, inode)).size;
+  }
+  if (!should_share()) return 0;
+  File root = TRY(access_.file_system.open(access_.caller, kRootInode, O_PATH));
+  std::optional<File> file = TRY(open_announced_file(root, compute_key({})));
+  if (!file) file = TRY(open_published_file());
+  return file ? file->get_initial_attributes().size : 0;
+}
+
+Result<bool> UploadFile::append_or_compare(File& file, uint64_t offset,
+                                           std::span<const std::byte> data) const {
+  std::vector<std::byte> stored_data;
+  while (!data.empty()) {
+    // After a short append, the next one reports the cause.
+    Result<size_t> count = file.get_initial_attributes().is_immutable
+                               ? make_error(EPERM)
+                               : file.append(access_.caller, data, offset);
+    // Another upload has appended this part, or has published the file.
+    if (has_error_kind(count, ErrorKind::kPreconditionFailed) ||
+        (!count && count.error().code == EPERM)) {
+      stored_data.resize(data.size());
+      count = file.read(access_.caller, offset, stored_data);
+      if (is_corruption(count)) return false;
+      if (count && (*count == 0 || !std::ranges::equal(std::span(stored_data).first(*count),
+                                                       data.first(*count)))) {
+        return false;
+      }
+    }
+    offset += TRY(count);
+    data = data.subspan(*count);
+  }
+  return true;
+}
+
+Result<bool> UploadFile::copy_prefix(File& file) {
+  std::vector<std::byte> part;
+  for (uint64_t offset = 0; offset < size_; offset += part.size()) {
+    part.resize(std::min<uint64_t>(size_ - offset, kMaxWholeFileSize));
+    if (TRY(file_->read(access_.caller, offset, part)) != part.size())
+      return make_corruption_error("the file of an upload is shorter than {} bytes", size_);
+    if (!TRY(append_or_compare(file, offset, part))) return false;
+  }
+  return true;
+}
+
+Result<void> UploadFile::replace_file(std::span<const std::byte> next_data, bool may_share) {
+  const bool has_announced = !announcements_.empty();
+  File file = TRY(may_share ? open_or_announce_file(next_data) : create_file());
+  if (!TRY(copy_prefix(file))) return replace_file(next_data, /*may_share=*/false);
+  if (has_announced && file_) previous_files_.push_back(std::move(*file_));
+  file_ = std::move(file);
+  return {};
+}
+
+// Both loops end, since no other upload knows a file that was not announced.
+Result<void> UploadFile::append_data(std::span<const std::byte> data, bool is_last) {
+  if (!file_) TRY(replace_file({}, !is_last && should_share()));
+  for (bool may_share = true; !TRY(append_or_compare(*file_, size_, data)); may_share = false)
+    TRY(replace_file(data, may_share));
+  size_ += data.size();
+  return {};
+}
+
+Result<void> UploadFile::publish_file(PublishCondition condition) {
+  const std::string path = access_.path.format_text();
+  const auto try_publish = [&]() -> Result<bool> {
+    TRY(access_.try_make_directories(access_.path.get_parent_depth(), condition));
+    return publish_shared_file(*file_->state_, access_.caller, path, size_, condition);
+  };
+  for (bool may_share = true; !TRY(retry_directory_races(try_publish)); may_share = false)
+    TRY(replace_file({}, may_share));
+  return {};
+}
+
+}  // namespace poolfs

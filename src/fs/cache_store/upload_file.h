@@ -1,0 +1,66 @@
+// The file that receives a large upload. Uploads of the same content to one path share one file, on
+// all hosts, so that racing uploads take the space of one. See journal/shared-upload-files.md.
+//
+// Invariants:
+// 1. The file is immutable, or it has no name and is only appended to. So its bytes never change.
+// 2. The first `size_` bytes of the file are the upload's: it has appended or compared each of
+// them.
+//    An upload that finds other bytes moves to another file, and copies its prefix there.
+// 3. The commit requires that the file has exactly `size_` bytes.
+// 4. No upload waits for another. Whichever has a part first appends it.
+// 5. The creator of a file *announces* it by a byte-range lock on the root directory, whose offset
+//    is a hash of the upload and whose owner is the file's inode number. By the invariants above, a
+//    missing or wrong announcement costs only space.
+#pragma once
+
+#include "fs/cache_store/object_location.h"
+
+namespace poolfs {
+
+class UploadFile {
+ public:
+  // `declared_size` is the size of the whole object, if that is known.
+  UploadFile(ObjectAccess access, std::optional<uint64_t> declared_size)
+      : access_(std::move(access)), declared_size_(declared_size) {}
+
+  const ObjectAccess& get_access() const { return access_; }
+  bool is_open() const { return file_.has_value(); }
+  uint64_t get_size() const { return size_; }
+  // Returns the number of bytes of the object that may be in the pool already.
+  Result<uint64_t> load_stored_size();
+
+  Result<void> append_data(std::span<const std::byte> data, bool is_last);
+  // Creates the missing directories, and gives the content its name. Follows append_data().
+  Result<void> publish_file(PublishCondition condition);
+
+ private:
+  bool should_share() const;
+  // Uploads that have left the same file at the same offset for the same `next_data` get one key.
+  uint64_t compute_key(std::span<const std::byte> next_data) const;
+
+  Result<File> create_file() const;
+  // Each of these returns nothing unless it finds a file that satisfies invariant 1, and that a
+  // publication by this caller could have created.
+  Result<std::optional<File>> open_shared_file(InodeNumber inode) const;
+  Result<std::optional<File>> open_published_file() const;
+  Result<std::optional<File>> open_announced_file(File& root, uint64_t key) const;
+  Result<File> open_or_announce_file(std::span<const std::byte> next_data);
+
+  // Moves the first `size_` bytes to another file. `next_data` will follow them.
+  Result<void> replace_file(std::span<const std::byte> next_data, bool may_share);
+  // Returns false if `file` has other bytes than the first `size_` of `file_`.
+  Result<bool> copy_prefix(File& file);
+  // Makes `file` have `data` at `offset`. Returns false if it has other bytes there.
+  Result<bool> append_or_compare(File& file, uint64_t offset,
+                                 std::span<const std::byte> data) const;
+
+  ObjectAccess access_;
+  std::optional<uint64_t> declared_size_;
+  uint64_t size_ = 0;
+  std::optional<File> file_;
+  // The files that this upload has left. Their announcements stay valid for later uploads.
+  std::vector<File> previous_files_;
+  std::vector<File> announcements_;  // Handles of the root directory, each with one lock.
+};
+
+}  // namespace poolfs
