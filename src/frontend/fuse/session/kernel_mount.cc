@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/capability.h>
-#include <mntent.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/mount.h>
@@ -144,15 +143,22 @@ dev_t read_device_number(const std::filesystem::path& path) {
 }
 
 std::set<std::filesystem::path> list_poolfs_mounts() {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"),
-                                                    endmntent);
+  std::string table;
+  std::getline(std::ifstream(kMountInfoPath), table, '\0');
+  std::vector<MountInfo> mounts;
+  // A mount is the parent of the one on top of it, which can be older and precede it in the table.
+  std::set<std::pair<long, std::string_view>> covered_mounts;
+  for (std::string_view lines = table; !lines.empty();) {
+    const MountInfo& mount = mounts.emplace_back(take_field(lines, '\n'));
+    covered_mounts.emplace(mount.parent_id, mount.escaped_mount_point);
+  }
   std::set<std::filesystem::path> mount_points;
-  mntent entry{};
-  std::vector<char> line(size_t{8} * PATH_MAX);
-  while (table && getmntent_r(table.get(), &entry, line.data(), static_cast<int>(line.size()))) {
-    // The last entry for a directory covers the earlier ones.
-    mount_points.erase(entry.mnt_dir);
-    if (strcmp(entry.mnt_type, kFileSystemType) == 0) mount_points.insert(entry.mnt_dir);
+  for (const MountInfo& mount : mounts) {
+    if (covered_mounts.contains({mount.id, mount.escaped_mount_point})) continue;
+    // An earlier mount with the same path is below a covered ancestor.
+    const std::filesystem::path path = unescape_path(mount.escaped_mount_point);
+    mount_points.erase(path);
+    if (mount.is_poolfs) mount_points.insert(path);
   }
   return mount_points;
 }
