@@ -102,6 +102,12 @@ Result<Predecessor::Restrictions> Predecessor::read_restrictions() const {
   std::ifstream lines(kMountInfoPath);
   for (std::string line; std::getline(lines, line);) {
     if (const MountInfo mount(line); mount.id == mount_id_) {
+      // The new mount would have no ID mapping, so every file would seem to change its owner.
+      if (mount.options.find("idmapped") != std::string_view::npos) {
+        return make_error(EINVAL,
+                          "{} is an id-mapped mount; replace the mount that it was made from",
+                          mount_point_.native());
+      }
       return Restrictions{
           .is_superblock_read_only = mount.is_superblock_read_only,
           .is_read_only = mount.is_read_only,
