@@ -28,8 +28,10 @@ As before, a flag matters only after 1.5 s without a heartbeat, and the next cha
 
 **What remains.** If no rename or link of the file follows `munmap`, a host that stops before the RELEASE still blocks the program until its lease ends or another host rewrites it:
 `tests/regressions/core/paused_host_blocks_unmapped_program.py` is an expected failure. If a program is renamed or linked while its writer has closed a descriptor but still stores into its mapping,
-and that host then stops before the next fault, the program starts after 1.5 s, and later stores are not refused. That already held for a `close` at the same point, but is new for a rename or link. Independent testing showed it, and `mount/paused_linker_with_later_store_changes_running_program` is the expected failure.
-The fix stays, since mold reaches the old bug in plain use, and none of the tested linkers stores after its rename. A `chmod +x` after the rename still leaves the program blocked: `mount/paused_linker_blocks_program_after_rename_and_chmod`.
+and that host then stops before the next fault, the program starts after 1.5 s. Its later stores [are refused](bug-resumed-store-changes-running-program.md).
+
+**A `chmod +x` after the rename** still left the program blocked (`mount/paused_linker_blocks_program_after_rename_and_chmod`). The rename found no mark to flag, and the `chmod` could not know that the stores were saved.
+Now a rename or link is a fourth kind of event, recorded even without a mark, and the `chmod` flags its new mark if no change or fault has followed. That became safe only when the write-back began to check for a running program.
 
 **Test.** `tests/regressions/mount/paused_linker_blocks_only_unfinished_program.py` delays the RELEASE. Its three finished programs give ETXTBSY without the fix, and its six unfinished ones must give it.
 No test forces the order that the flag at the RELEASE is for. The original script passed for 60 s each with a mapping, mold and `chmod`, on a memory server and on a mapped pool.

@@ -34,6 +34,7 @@ Result<void> flush_dirty_pages(OpenFile& file, const Caller& caller,
   TRY(run_write(file, caller, [&](Context& context, BlockRange& blocks) -> Result<size_t> {
     Inode inode = TRY(load_mutable_file(context, file));
     for (OpenFile* holder : lock_holders) TRY(check_handle_locks(context, *holder));
+    TRY(check_program_change(context, inode));
     change = {inode.content_version, inode.content_version};
     // The read ends at the file's size, so stores beyond it are dropped, as if they had preceded
     // the truncation.

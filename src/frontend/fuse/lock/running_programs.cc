@@ -50,9 +50,16 @@ Result<void> WriterMark::set_mark(const Caller& caller) {
 
 Result<void> WriterMark::record_fault(const Caller& caller) {
   has_fault_ = true;
-  Event expected_event = Event::kClose;
-  latest_event_.compare_exchange_strong(expected_event, Event::kFaultAfterClose);
+  replace_event_after_close(Event::kFaultAfterClose);
   return activate_mark(caller);
+}
+
+bool WriterMark::replace_event_after_close(Event event) {
+  Event latest_event = latest_event_;
+  while (latest_event != Event::kChange) {
+    if (latest_event_.compare_exchange_weak(latest_event, event)) return true;
+  }
+  return false;
 }
 
 Result<void> WriterMark::activate_mark(const Caller& caller) {
@@ -74,7 +81,8 @@ Result<void> WriterMark::activate_mark(const Caller& caller) {
 
 bool WriterMark::record_close() {
   latest_event_ = Event::kClose;
-  return copy_mark() && !is_closed_.exchange(true);
+  // The saving of a store revokes an announcement in the pool, even without a further fault.
+  return copy_mark() && (!is_closed_.exchange(true) || has_fault_);
 }
 
 Result<void> WriterMark::announce_close(const Caller& caller) {
@@ -83,7 +91,7 @@ Result<void> WriterMark::announce_close(const Caller& caller) {
 }
 
 Result<void> WriterMark::record_publication(const Caller& caller) {
-  if (latest_event_ == Event::kChange || !copy_mark()) return {};
+  if (!replace_event_after_close(Event::kPublication) || !copy_mark()) return {};
   // Even if it is true already, since another thread's announcement may not have committed yet.
   is_closed_ = true;
   return announce_close(caller);
@@ -94,10 +102,11 @@ Result<void> WriterMark::record_execute_bit(const Caller& caller) {
   // A chmod() just after the last close() must not revoke its announcement.
   if (copy_mark() || !has_changed_content_) return {};
   TRY(activate_mark(caller));
-  // That FLUSH had no mark to announce. Unlike a rename, a chmod() saves no later stores, and one
-  // into a cached page sends no request.
-  return latest_event_ == Event::kClose && !has_fault_ ? record_publication(caller)
-                                                       : Result<void>();
+  // An earlier FLUSH or rename had no mark to announce. Unlike a rename, a chmod() saves no stores,
+  // and a store into a cached page sends no request.
+  const Event event = latest_event_;
+  const bool is_complete = event == Event::kPublication || (event == Event::kClose && !has_fault_);
+  return is_complete ? record_publication(caller) : Result<void>();
 }
 
 void register_writer(FileNode& file, uint32_t thread_id, const std::shared_ptr<WriterMark>& mark,

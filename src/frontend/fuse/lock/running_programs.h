@@ -36,12 +36,15 @@ class WriterMark {
   bool record_close();
   Result<void> announce_close(const Caller& caller);
   // For a rename or link that has saved the file's stores. No FLUSH follows munmap(), so this
-  // announces a close() again if only faults have followed it.
+  // announces a close() again if only faults have followed it. If the handle has no mark yet, a
+  // later record_execute_bit() makes the announcement.
   Result<void> record_publication(const Caller& caller);
 
  private:
-  enum class Event : uint8_t { kChange, kClose, kFaultAfterClose };
+  enum class Event : uint8_t { kChange, kClose, kFaultAfterClose, kPublication };
 
+  // Returns false, and has no effect, unless a close() has followed the latest change.
+  bool replace_event_after_close(Event event);
   Result<void> activate_mark(const Caller& caller);
   std::shared_ptr<File> copy_mark() const {
     const std::scoped_lock lock(mutex_);

@@ -9,6 +9,7 @@
 
 #include "common/bits.h"
 #include "common/result.h"
+#include "frontend/fuse/lock/running_programs.h"
 #include "fs/mount_support.h"
 
 namespace poolfs::fuse {
@@ -199,7 +200,13 @@ Result<bool> WritableMapping::save_pages(const Caller& caller, uint64_t offset,
   std::vector<std::byte> original(data.size());
   const bool is_complete = TRY(find_original(caller, offset, data, original));
   const MappedStores stores{offset, original, data};
-  const Result<void> result = MountSupport::save_mapped_stores(file_, caller, stores, lock_holders);
+  const auto save_stores = [&] {
+    return MountSupport::save_mapped_stores(file_, caller, stores, lock_holders);
+  };
+  const Result<void> result =
+      was_program_running_ ? save_stores()
+                           : retry_while_running([&] { return caller.stop_token; }, save_stores);
+  was_program_running_ = !result && result.error().code == ETXTBSY;
   // On a full pool, EINTR can follow the commit of a part.
   if (!result && is_retriable(result.error())) record_attempt(stores);
   TRY(result);

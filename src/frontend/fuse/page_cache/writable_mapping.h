@@ -183,6 +183,8 @@ class WritableMapping {
   std::list<Copy> copies_;                                     // The oldest is the first.
   std::map<uint64_t, std::vector<std::byte>> retained_pages_;  // By offset.
   std::optional<Loss> loss_;
+  // The latest saving has given ETXTBSY. Only the first of many dirty pages waits for an exit.
+  bool was_program_running_ = false;
 };
 
 }  // namespace poolfs::fuse
