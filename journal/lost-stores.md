@@ -17,7 +17,7 @@ A program that had stored only the `2` would send the same WRITE, and for it tha
 
 The price is a false error when two hosts change different bytes of one page, and a read of the range before each write-back. Three
 tests and the model of the search against tmpfs had expected success there. This host's own calls drop their pages before they return, so
-their ranges are exempt (`LocalChange`), as is an append beyond the kernel's size.
+their ranges are exempt (`LocalChange`). Another host's append to the page [is not](bug-store-into-extended-page-is-lost.md).
 
 ## An error that reached the wrong call
 

@@ -74,6 +74,22 @@ VisibilityModel::Access VisibilityModel::get_access(const Operation& operation, 
   }
 }
 
+bool VisibilityModel::may_extend_file(const Operation& operation, uint64_t size) {
+  switch (operation.kind) {
+    case kTruncate:
+    case kTruncateHandle:
+      return operation.offset > size;
+    case kAllocate:
+      return operation.offset + operation.length > size;
+    case kStore:
+    case kPunchHole:
+      return false;
+    default:
+      const Access access = get_access(operation, size);
+      return access.is_change && access.range.end > size;
+  }
+}
+
 struct stat VisibilityModel::get_handle_status(size_t handle_index) const {
   return get_status(handles_.at(handle_index).get_descriptor());
 }
@@ -119,7 +135,10 @@ void VisibilityModel::run_operation(Operation operation) {
                    {{read.source_offset, read.source_offset + read.length}, false, true});
   }
   if (const auto status = find_file_status(operation)) {
-    prepare_access(operation, status->st_ino, get_access(operation, status->st_size));
+    const uint64_t size = status->st_size;
+    if (may_extend_file(operation, size))
+      prepare_access(operation, status->st_ino, {{size, size}, true});
+    prepare_access(operation, status->st_ino, get_access(operation, size));
   }
   run_and_record(operation);
 }

@@ -6,7 +6,8 @@
 // 3. The kernel's cached size and pages follow another host's change after open, fstat or taking a
 //    lock. Mappings, asynchronous reads, copies and the offset after an append use them.
 // 4. An io_uring write at an outdated end of the file may fail once with EAGAIN.
-// 5. The write-back of a page that another host has changed since its fault fails with EIO.
+// 5. The write-back of a page that another host has changed since its fault fails with EIO. An
+//    extension changes the page in which the file has ended.
 //
 // A call is added only if the operation uses the very bytes that the rule concerns, and is chosen
 // at random among those that the rule names. The model reads its facts from tmpfs, because a system
@@ -65,6 +66,7 @@ class VisibilityModel {
   };
 
   static Access get_access(const Operation& operation, uint64_t size);
+  static bool may_extend_file(const Operation& operation, uint64_t size);
   struct stat get_handle_status(size_t handle_index) const;
   std::optional<struct stat> find_file_status(const Operation& operation) const;
   std::vector<size_t> list_handles(ino_t inode, size_t host_index) const;

@@ -103,9 +103,7 @@ TEST(WritableMappingTest, PagesBeyondTheCopyLimitAreSavedOrReported) {
   };
   File writer = REQUIRE(host.open("file", O_RDWR | O_CREAT));
   REQUIRE(write_string(writer, 0, cache));
-  fuse::WritableMapping mapping(
-      REQUIRE(host.open("file", O_RDWR)), [] { return std::vector<fuse::ByteRange>(); },
-      kMaxCopyCount);
+  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)), {}, kMaxCopyCount);
   std::vector<std::byte> buffer(kMaxAtomicWriteSize);
   for (size_t offset = 0; offset < kSize; offset += buffer.size()) {
     REQUIRE(mapping.read_pages({}, offset, buffer, kSize));
@@ -132,7 +130,8 @@ TEST(WritableMappingTest, LocalChangesDuringAWriteBackAreNoConflict) {
     REQUIRE(write_string(writer, 2, "c"));
     return std::vector{fuse::ByteRange{1, 1}};
   };
-  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)), list_local_changes);
+  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)),
+                                {.list_local_changes = list_local_changes});
   std::vector<std::byte> page(kBlockSize);
   page.resize(REQUIRE(mapping.read_pages({}, 0, page, 4)));
   page[0] = std::byte{'a'};
@@ -148,8 +147,7 @@ std::string write_back_page(std::string_view cache, int expected_errno, uint64_t
   const TestHost host = pool.join_host();
   File writer = REQUIRE(host.open("file", O_RDWR | O_CREAT));
   REQUIRE(write_string(writer, 0, "abcdef"));
-  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)),
-                                [] { return std::vector<fuse::ByteRange>(); });
+  fuse::WritableMapping mapping(REQUIRE(host.open("file", O_RDWR)), {});
   std::string page(kBlockSize, '\0');
   page.resize(
       REQUIRE(mapping.read_pages({}, 0, std::as_writable_bytes(std::span(page)), visible_size)));

@@ -133,11 +133,24 @@ TEST_P(WriteBackTest, StoreOfTheCachedValueOverAnotherHostsWriteIsSavedOrReporte
 TEST_P(WriteBackTest, AppendOfAnotherHostBeyondTheMappedLengthIsKept) {
   if (!map_file()) return;
   mapping_->store_byte(0, 'a');
+  EXPECT_EQ(sync_and_read(), "a...");
   write_all(open_file(second_ / "file", O_WRONLY | O_APPEND), "appended");
   // The kernel now writes back the page up to the new size.
   EXPECT_EQ(get_status(file_).st_size, 12);
   mapping_->store_byte(1, 'b');
   EXPECT_EQ(sync_and_read(), "ab..appended");
+}
+
+// A store into the appended bytes would leave no trace, unless a write-back preceded the append.
+TEST_P(WriteBackTest, AppendOfAnotherHostToADirtyPageIsKept) {
+  if (!map_file()) return;
+  mapping_->store_byte(0, 'a');
+  write_all(open_file(second_ / "file", O_WRONLY | O_APPEND), "appended");
+  EXPECT_EQ(get_status(file_).st_size, 12);
+  mapping_->store_byte(1, 'b');
+  EXPECT_EQ(sync_and_read(AnyOf(0, EIO)), "ab..appended");
+  mapping_->store_byte(2, 'c');
+  EXPECT_EQ(sync_and_read(), "abc.appended");
 }
 
 TEST_P(WriteBackTest, TruncationByAnotherHostIsKept) {

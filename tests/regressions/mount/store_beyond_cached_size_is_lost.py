@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Another host extends a mapped file within its last page. A store into the new bytes is saved,
-also if no call on the file precedes it (MAP4). With --control, fstat precedes the store.
+"""Another host extends a mapped file within its last page. A store into the new bytes is saved, or
+msync gives EIO (MAP4, MAP6). With --control, fstat precedes the store, which must then be saved.
 """
 import mmap
 import os
@@ -21,7 +21,8 @@ def test_store(cluster, is_control):
             os.fstat(descriptor)
         mapping[50:150] = b"b" * 100
         error = get_errno_name(mapping.flush)
-        if (count := read_file(f"{second}/{index}").count(b"b")) != 100:
+        count = read_file(f"{second}/{index}").count(b"b")
+        if (count, error) != (100, None) and (is_control or error != "EIO" or count < 50):
             return f"{count} of 100 stored bytes were saved, and msync gave {error}"
 
 

@@ -51,6 +51,8 @@ class CachedSize {
   uint64_t get_applied_lower_bound() const {
     return has_pending_extension_ ? std::min(size_before_extension_, current_.low) : current_.low;
   }
+  // The largest size that a local call has set since the file was smaller.
+  uint64_t get_local_size() const { return local_size_; }
   void confirm_extension() { has_pending_extension_ = false; }
 
   // For the attributes in the reply to a request that began at `start_time`.
@@ -59,6 +61,7 @@ class CachedSize {
     if (start_time < truncation_time_) return;
     latest_ = start_time < extension_time_ ? std::max(size, current_.low) : size;
     current_ = current_.merge({latest_, latest_});
+    local_size_ = std::min(local_size_, latest_);
     ++change_count_;
   }
 
@@ -72,6 +75,7 @@ class CachedSize {
     size_before_extension_ = get_applied_lower_bound();
     has_pending_extension_ |= end > current_.low;
     latest_ = std::max(latest_, end);
+    local_size_ = std::max(local_size_, end);
     current_ = {std::max(current_.low, end), std::max(current_.high, end),
                 end < current_.high ? current_.size_filter : 0};
     superseded_.reset();
@@ -91,6 +95,7 @@ class CachedSize {
     if (!is_exactly(size)) superseded_ = superseded_.value_or(current_).merge(current_);
     latest_ = size;
     current_ = {size, size};
+    local_size_ = std::min(local_size_, size);
     has_pending_extension_ = false;
     ++change_count_;
   }
@@ -98,6 +103,7 @@ class CachedSize {
   // For a reply whose size the kernel takes in any case.
   void truncate_to(uint64_t size, bool is_write_possible) {
     supersede(size);
+    local_size_ = size;
     if (!is_write_possible) superseded_.reset();
     truncation_time_ = Clock::now();
   }
@@ -135,6 +141,7 @@ class CachedSize {
   Clock::time_point truncation_time_{};
   uint64_t change_count_ = 0;
   uint64_t size_before_extension_ = 0;
+  uint64_t local_size_ = 0;
   bool has_pending_extension_ = false;
 };
 

@@ -131,6 +131,10 @@ class FileCache {
   // For a direct READ that has found data up to `end`. The program may then store there, and the
   // kernel writes a page back only up to its cached size.
   void extend_mapped_size(FileNode& file, uint64_t end, const PrepareWait& prepare_wait);
+  // Precedes a truncation or fallocate(), which holds the inode's lock. The kernel then zeroes the
+  // stores beyond its old size, and its new size hides another host's extension from the
+  // write-back.
+  Result<void> check_remote_extension(FileNode& file, const PrepareWait& prepare_wait);
   // Precedes the reply to a change up to the offset `end`. Waits for a refresh that may truncate
   // the pages before `end`.
   void wait_for_smaller_refresh(FileNode& file, uint64_t end, const PrepareWait& prepare_wait);

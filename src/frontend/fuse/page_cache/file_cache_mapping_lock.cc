@@ -106,8 +106,10 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
     start_invalidation(file, kWholeFile);
     return true;
   }
-  file.mapping = std::make_unique<WritableMapping>(std::move(*writer),
-                                                   [&file] { return file.copy_local_changes(); });
+  file.mapping = std::make_unique<WritableMapping>(
+      std::move(*writer), WritableMapping::Callbacks{
+                              .list_local_changes = [&file] { return file.copy_local_changes(); },
+                              .get_local_size = [&file] { return file.get_local_size(); }});
   file.unlock_count = 0;
   file.failed_handover_count = 0;
   file.has_mapping = true;

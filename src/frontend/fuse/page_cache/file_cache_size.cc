@@ -119,6 +119,8 @@ Result<Attributes> FileCache::run_forced_change(FileNode& file, const Request& r
                                                 const std::function<Result<Attributes>()>& change) {
   file.confirm_all_replies();
   file.set_pending_unlink(std::nullopt);
+  if (is_truncation) TRY(check_remote_extension(file, request.prepare_wait));
+  const LocalChange local_change(file, {is_truncation ? kWholeFile.get_end() : 0, 0});
   if (const CachedSize size = file.copy_size();
       !is_truncation && has_open_pages(file) && !size.is_exactly(size.get_latest())) {
     TRY(run_refresh(file, std::nullopt, request.prepare_wait(), kRefreshTimeout));
@@ -191,6 +193,18 @@ void FileCache::extend_mapped_size(FileNode& file, uint64_t end, const PrepareWa
   std::ignore = wait_for_invalidations(file, prepare_wait, LoopbackClient::kTimeout);
 }
 
+Result<void> FileCache::check_remote_extension(FileNode& file, const PrepareWait& prepare_wait) {
+  const uint64_t cached_size = file.copy_size().get_upper_bound();
+  if (!file.has_mapping || cached_size % kBlockSize == 0) return {};
+  const Caller caller{.stop_token = prepare_wait()};
+  if (TRY(file_system_.get_attributes(caller, file.inode)).size <= cached_size) return {};
+  const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  if (!file.mapping) return {};
+  file.mapping->mark_remote_extension(cached_size);
+  start_invalidation(file, {cached_size, 1});
+  return {};
+}
+
 void FileCache::wait_for_smaller_refresh(FileNode& file, uint64_t end,
                                          const PrepareWait& prepare_wait) {
   if (end <= file.min_refresh_size) return;
@@ -243,8 +257,6 @@ Result<void> FileCache::repeat_lookup(FileNode& file, NodeDirectory& directory,
   const CachedSize old_size = file.copy_size();
   const uint64_t old_end = old_size.get_current_lower_bound();
   ByteRange old_sizes{old_end, old_size.get_upper_bound() - old_end};
-  // A store beyond the kernel's size has no effect, so another host's append conflicts with none.
-  const LocalChange change(file, {old_end, round_up(old_end, kBlockSize) - old_end});
   std::future<Result<void>> inode_lock;
   DeadlockTimer lock_timer = client_.start_timer(stop_token);
   for (ExponentialBackoff<std::chrono::microseconds> backoff(50us, 10ms);
@@ -277,7 +289,6 @@ Result<uint64_t> FileCache::drop_padded_pages(FileNode& file, ByteRange old_size
   if (size <= old_sizes.offset || start == end || !file.has_pages()) return size;
   {
     const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-    if (file.mapping) file.mapping->mark_local_changes();
     start_invalidation(file, {start, end - start});
   }
   TRY(wait_for_invalidations(file, timer));
@@ -341,7 +352,6 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, NodeDirectory& directory,
 Result<void> FileCache::invalidate_old_ends(FileNode& file, ByteRange old_sizes, uint64_t size) {
   if (!file.has_pages() || old_sizes == ByteRange{size, 0}) return {};
   const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-  if (file.mapping) file.mapping->mark_local_changes();
   const uint64_t start = std::min(old_sizes.offset, size);
   const uint64_t page_start = start - start % kBlockSize;
   const uint64_t end = std::min(old_sizes.get_end(), size);

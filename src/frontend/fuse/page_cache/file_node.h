@@ -238,6 +238,14 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     return local_changes_;
   }
 
+  // The largest size to which a call of this host has extended the file, or may be doing so.
+  uint64_t get_local_size() {
+    const std::scoped_lock lock(cache_mutex_);
+    uint64_t size = size_.get_local_size();
+    for (const ByteRange range : local_changes_) size = std::max(size, range.get_end());
+    return size;
+  }
+
   // For an O_RDWR handle that has set a lock. Any store may have been made through it.
   void add_lock_holder(const std::shared_ptr<File>& holder) {
     const std::scoped_lock lock(cache_mutex_);
@@ -414,7 +422,8 @@ class IdleInodeLock {
 };
 
 // The scope of a call of this host that changes `range`, and then drops its pages. A store into one
-// of those pages precedes the call or overlaps it, so the two do not conflict.
+// of those pages precedes the call or overlaps it, so the two do not conflict. A call that only
+// extends the file has an empty `range`, at or beyond its new size.
 class LocalChange {
  public:
   LocalChange(FileNode& file, ByteRange range) : file_(file), range_(range) {

@@ -156,15 +156,17 @@ Result<bool> WritableMapping::find_original(const Caller& caller, uint64_t offse
   MountSupport::set_no_access_time(file_, true);
   const size_t size = TRY(file_.read(caller, offset, content));
   // This must follow the read, because a local change can begin and commit during it.
-  mark_local_changes();
+  for (const ByteRange range : callbacks_.list_local_changes()) mark_overwritten(range);
   zero_bytes(std::span(content).subspan(size));
   copy_bytes(data, original);
   const size_t end = std::min(size, data.size());
-  bool is_complete = true;
+  // `data` ends at the kernel's size.
+  bool is_complete = size <= data.size() || offset + size <= callbacks_.get_local_size();
   for (size_t start = 0; start < end; start += kBlockSize) {
     const auto page = pages_.find(offset + start);
     if (page == pages_.end()) return make_error(EIO, "the kernel wrote back an unread page");
     const auto current = select_page(std::span(content), start);
+    if (page->second.has_remote_extension) is_complete = false;
     if (page->second.is_discarded) {
       is_complete = false;
       continue;
@@ -440,8 +442,9 @@ std::vector<ByteRange> WritableMapping::find_zeroable_ranges(ByteRange range) co
   return ranges;
 }
 
-void WritableMapping::mark_local_changes() {
-  for (const ByteRange range : list_local_changes_()) mark_overwritten(range);
+void WritableMapping::mark_remote_extension(uint64_t cached_size) {
+  for (auto& [offset, page] : select_pages(pages_, {cached_size, 0}))
+    page.has_remote_extension = true;
 }
 
 void WritableMapping::forget_pages(ByteRange range) {

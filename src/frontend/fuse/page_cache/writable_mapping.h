@@ -36,6 +36,8 @@ inline constexpr ByteRange kWholeFile{0, INT64_MAX};
 //
 // A store of a byte's cached value leaves no trace. So if another host has changed a byte of a
 // dirty page, the correct value is unknown: the write-back keeps that change, and fails with EIO.
+// An extension within the page counts as such a change, since the kernel omits the stores beyond
+// its cached size.
 //
 // The kernel takes a page for clean after any WRITE. So a page whose saving fails is either
 // *retained* here until the server is back, or *discarded*: its stores are lost, the kernel must
@@ -48,18 +50,23 @@ class WritableMapping {
     Error error;
     std::vector<ByteRange> discarded_ranges{};
   };
-  // Returns the ranges that calls of this host are changing.
-  using ListLocalChanges = std::function<std::vector<ByteRange>()>;
+  // What the mapping needs from the rest of its host.
+  struct Callbacks {
+    // Returns the ranges that calls of this host are changing.
+    std::function<std::vector<ByteRange>()> list_local_changes = [] {
+      return std::vector<ByteRange>();
+    };
+    // Returns the largest size to which a call of this host has extended the file, or is doing so.
+    std::function<uint64_t()> get_local_size = [] { return 0; };
+  };
 
   // `file` has the mapping lock.
   // While all mappings together have more than `max_copy_count` copies, this one replaces its
   // oldest by hashes. The stores into such a page are not saved if another host changes it.
   // All mappings together also retain at most that many pages.
-  WritableMapping(File file, ListLocalChanges list_local_changes,
+  WritableMapping(File file, Callbacks callbacks,
                   size_t max_copy_count = (size_t{256} << 20) / kBlockSize)
-      : file_(std::move(file)),
-        list_local_changes_(std::move(list_local_changes)),
-        max_copy_count_(max_copy_count) {}
+      : file_(std::move(file)), callbacks_(std::move(callbacks)), max_copy_count_(max_copy_count) {}
   WritableMapping(const WritableMapping&) = delete;
   WritableMapping& operator=(const WritableMapping&) = delete;
   ~WritableMapping();
@@ -117,8 +124,9 @@ class WritableMapping {
   void mark_old_size(uint64_t size);
   // Returns the pages of `range` that have either mark.
   std::vector<ByteRange> find_zeroable_ranges(ByteRange range) const;
-  // Calls mark_overwritten() for each change of this host that is in progress.
-  void mark_local_changes();
+  // Another host has extended the page that ends at `cached_size`. Its saving fails until its next
+  // READ.
+  void mark_remote_extension(uint64_t cached_size);
   // The kernel must have neither these pages nor a WRITE of them in progress.
   void forget_pages(ByteRange range);
   static size_t get_copy_count() { return copy_count_; }
@@ -152,6 +160,7 @@ class WritableMapping {
     bool is_invalidated = false;
     bool is_discarded = false;
     bool is_write_pending = false;
+    bool has_remote_extension = false;
   };
 
   // Pads `data` with zeros.
@@ -177,7 +186,7 @@ class WritableMapping {
   static inline std::atomic<size_t> retained_count_ = 0;
 
   File file_;
-  const ListLocalChanges list_local_changes_;
+  const Callbacks callbacks_;
   const size_t max_copy_count_;
   std::map<uint64_t, Page> pages_;                             // By offset.
   std::list<Copy> copies_;                                     // The oldest is the first.

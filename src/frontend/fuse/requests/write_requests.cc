@@ -251,16 +251,21 @@ Reply PoolHandler::allocate_range(const RequestContext& context) {
   Handle& handle = HandleTable::get_handle(arguments.fh);
   TRY(mark_writing(handle.writer_mark.get(), context.caller, context.request.prepare_wait));
   // With FALLOC_FL_KEEP_SIZE, older kernels do not take the inode's lock.
-  if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) handle.node->confirm_forced_reply();
+  const bool may_extend = (arguments.mode & FALLOC_FL_KEEP_SIZE) == 0;
+  if (may_extend) {
+    handle.node->confirm_forced_reply();
+    TRY(file_cache_.check_remote_extension(*handle.node, context.request.prepare_wait));
+  }
   const uint64_t hole_size = (arguments.mode & FALLOC_FL_PUNCH_HOLE) != 0 ? arguments.length : 0;
-  const LocalChange change(*handle.node, {arguments.offset, hole_size});
+  const LocalChange change(*handle.node,
+                           {arguments.offset + (may_extend ? arguments.length : 0), hole_size});
   TRY(retry_while_running(context.request.prepare_wait, [&] {
     return handle.file.allocate(context.caller, static_cast<int>(arguments.mode), arguments.offset,
                                 arguments.length);
   }));
   const uint32_t thread_id = context.request.header.pid;
   if (hole_size > 0) handle.node->set_zeroed_range({arguments.offset, hole_size}, thread_id);
-  if ((arguments.mode & FALLOC_FL_KEEP_SIZE) == 0) {
+  if (may_extend) {
     handle.node->set_zeroed_tail(arguments.offset + arguments.length, thread_id);
     extend_cached_size(*handle.node, arguments.offset, arguments.length);
     file_cache_.wait_for_smaller_refresh(*handle.node, arguments.offset + arguments.length,
