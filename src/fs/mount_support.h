@@ -48,6 +48,7 @@ class MountSupport {
 
   // From now on, a write, allocation or attribute change through this handle advances `version`
   // if it is the only change since that version. An append at an unknown offset does not.
+  // A handle can track several versions.
   static void track_content_version(File& file, std::atomic<uint64_t>& version);
   // Sets or clears O_NOATIME for later reads, as fcntl(2) can.
   static void set_no_access_time(File& file, bool is_set);

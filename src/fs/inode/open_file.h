@@ -27,8 +27,10 @@ struct OpenFile {
   Result<void> protect_inode(Context& context, const Inode& inode);
   // For a committed change. See MountSupport::track_content_version().
   void advance_version(VersionChange change) const {
-    if (tracked_version != nullptr)
-      tracked_version->compare_exchange_strong(change.from, change.to);
+    for (std::atomic<uint64_t>* version : tracked_versions) {
+      uint64_t expected = change.from;
+      version->compare_exchange_strong(expected, change.to);
+    }
   }
 
   Volume& volume;
@@ -36,7 +38,7 @@ struct OpenFile {
   Attributes attributes;
   bool was_created = false;
   bool is_release_deferred = false;
-  std::atomic<uint64_t>* tracked_version = nullptr;
+  std::vector<std::atomic<uint64_t>*> tracked_versions;
   std::atomic<bool> has_no_access_time = (flags & O_NOATIME) != 0;
   std::atomic<bool> has_reserved_blocks = false;
   HazardSlot* hazard_slot = nullptr;           // Null for a sealed inode, which is never freed.

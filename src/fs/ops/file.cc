@@ -195,7 +195,7 @@ const Attributes& File::get_initial_attributes() const { return state_->attribut
 bool File::was_created() const { return state_->was_created; }
 
 void MountSupport::track_content_version(File& file, std::atomic<uint64_t>& version) {
-  file.state_->tracked_version = &version;
+  file.state_->tracked_versions.push_back(&version);
 }
 
 Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::byte> buffer) {

@@ -166,9 +166,13 @@ void FileCache::confirm_zeroing(FileNode& file, File& source, const Caller& call
   }
 }
 
+Result<uint64_t> FileCache::load_content_version(FileNode& file, const Caller& caller) {
+  return TRY(file_system_.get_attributes(caller, file.inode)).content_version;
+}
+
 Result<void> FileCache::reset_content_version(FileNode& file, const Caller& caller) {
   if (file.mapping || file.has_uncopied_pages) return {};
-  file.content_version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
+  file.content_version = TRY(load_content_version(file, caller));
   return {};
 }
 
@@ -252,7 +256,7 @@ Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attr
     const Caller caller{.stop_token = prepare_wait()};
     const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
     uint64_t old_version = file.content_version;
-    const uint64_t version = TRY(file_system_.get_attributes(caller, file.inode)).content_version;
+    const uint64_t version = TRY(load_content_version(file, caller));
     if (version != old_version && version != file.content_version) {
       if (file.has_uncopied_pages) start_invalidation(file, kWholeFile);
       if (file.mapping) {

@@ -83,6 +83,9 @@ class FileCache {
   // file_cache_mapping_lock.cc
   // Hands over each mapping lock that another host has requested. One thread calls this.
   Result<void> yield_mapping_locks(const PrepareWait& prepare_wait);
+  // Advances `locked_version` if the mapping lock is intact, and otherwise tries to take it again.
+  // Precedes and follows a local change that has no handle to advance that version.
+  Result<void> confirm_mapping_lock(FileNode& file, const PrepareWait& prepare_wait);
 
   // file_cache_failed_stores.cc. The kernel can forget a node meanwhile, so these take an inode.
   bool has_retained_stores() const { return retaining_file_count_ > 0; }
@@ -100,6 +103,9 @@ class FileCache {
   void forget_dropped_pages() { dropped_pages_.remove_samples(nullptr); }
   // Fails if stores have been lost since the previous call for `inode`.
   Result<void> take_lost_store_error(InodeNumber inode);
+  // For a stat() of a path. Fails once after stores were discarded, unless
+  // take_lost_store_error() has reported that, and leaves the error of that function in place.
+  Result<void> take_status_error(FileNode& file);
 
   // file_cache_size.cc
   // For the attributes in the reply to a request of `thread_id` that began at `start_time`, except
@@ -192,6 +198,9 @@ class FileCache {
   Result<void> drop_mapped_pages(FileNode& file, MutexLock& lock,
                                  const std::stop_token& stop_token);
 
+  // Implements WritableMapping::Callbacks::reclaim_lock.
+  Result<std::optional<File>> reclaim_mapping_lock(FileNode& file, const Caller& caller);
+  Result<uint64_t> load_content_version(FileNode& file, const Caller& caller);
   Result<void> yield_mapping_lock(FileNode& file, uint64_t content_version,
                                   const std::stop_token& stop_token);
   // Repeats `wait` after ETIMEDOUT, unless the mount has run out of slots or threads.

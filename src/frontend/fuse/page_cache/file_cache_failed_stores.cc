@@ -22,7 +22,10 @@ void FileCache::record_saving_outcome(FileNode& file) {
   if (const std::optional<WritableMapping::Loss> loss = file.mapping->take_loss()) {
     for (const ByteRange range : loss->discarded_ranges) start_invalidation(file, range);
     record_loss(file, loss->error);
-    if (!loss->discarded_ranges.empty()) ++file.discard_count;
+    if (!loss->discarded_ranges.empty()) {
+      ++file.discard_count;
+      file.should_fail_status = true;
+    }
   }
   const std::scoped_lock lock(mutex_);
   if (file.mapping->has_retained_pages()) {
@@ -86,6 +89,11 @@ bool FileCache::has_failed_stores(InodeNumber inode) {
   if (!list_retaining_files(inode).empty()) return true;
   const std::scoped_lock lock(mutex_);
   return lost_store_errnos_.contains(inode);
+}
+
+Result<void> FileCache::take_status_error(FileNode& file) {
+  if (!file.should_fail_status.exchange(false) || !has_failed_stores(file.inode)) return {};
+  return make_error(file.write_back_errno, "stores through a mapping have been lost");
 }
 
 Result<void> FileCache::take_lost_store_error(InodeNumber inode) {

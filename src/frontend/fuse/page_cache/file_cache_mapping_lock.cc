@@ -7,6 +7,9 @@
 //    can block, and waits for no page of a READ that it delays, except until a timeout. After that
 //    the host serves its READs and tries again.
 // 4. The holder may be paused, so no invalidation waits for such a page.
+// 5. A host loses the lock by a fence, or if another host takes it after the lease. Its stores are
+//    then saved if and only if it gets the lock again at FileNode::locked_version. A version never
+//    repeats, so no other host has changed the file meanwhile.
 #include <fcntl.h>
 
 #include <thread>
@@ -98,23 +101,58 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
   }
   TRY(claim);
   if (file.read_write_handle_count == 0) return false;
-  TRY(reset_content_version(file, caller));
-  MountSupport::track_content_version(*writer, file.content_version);
+  const uint64_t version = TRY(load_content_version(file, caller));
+  const bool is_changed = file.locked_version.exchange(version) != version;
+  file.track_versions(*writer);
   if (file.mapping) {
-    // Another host may have had its own pages since the mapping lock was lost, so all of these go.
     file.mapping->replace_file(std::move(*writer));
-    start_invalidation(file, kWholeFile);
+    if (is_changed) {
+      file.mapping->discard_all_pages();
+      start_invalidation(file, kWholeFile);
+    }
     return true;
   }
+  if (!file.has_uncopied_pages) file.content_version = version;
   file.mapping = std::make_unique<WritableMapping>(
-      std::move(*writer), WritableMapping::Callbacks{
-                              .list_local_changes = [&file] { return file.copy_local_changes(); },
-                              .get_local_size = [&file] { return file.get_local_size(); }});
+      std::move(*writer),
+      WritableMapping::Callbacks{
+          .list_local_changes = [&file] { return file.copy_local_changes(); },
+          .get_local_size = [&file] { return file.get_local_size(); },
+          .reclaim_lock = std::bind_front(&FileCache::reclaim_mapping_lock, this, std::ref(file))});
   file.unlock_count = 0;
   file.failed_handover_count = 0;
   file.has_mapping = true;
   if (!std::exchange(file.was_mapped, true)) ++mapped_file_count_;
   return true;
+}
+
+Result<std::optional<File>> FileCache::reclaim_mapping_lock(FileNode& file, const Caller& caller) {
+  const auto is_changed = [&]() -> Result<bool> {
+    const uint64_t version = TRY(load_content_version(file, caller));
+    return version != file.locked_version;
+  };
+  // This comparison only saves the commits of a useless claim.
+  if (TRY(is_changed())) return std::nullopt;
+  File writer = TRY(file_system_.open(caller, file.inode, O_RDWR | FileSystem::kOpenForMapping));
+  const Result<void> claim = MountSupport::claim_mapping(writer, caller);
+  if (!claim && claim.error().code == EBUSY) return std::nullopt;
+  TRY(claim);
+  if (TRY(is_changed())) return std::nullopt;
+  file.track_versions(writer);
+  return writer;
+}
+
+Result<void> FileCache::confirm_mapping_lock(FileNode& file, const PrepareWait& prepare_wait) {
+  if (!file.has_mapping) return {};
+  const Caller caller{.stop_token = prepare_wait()};
+  const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
+  if (!file.mapping || file.is_mapping_lock_changing) return {};
+  uint64_t old_version = file.locked_version;
+  const uint64_t version = TRY(load_content_version(file, caller));
+  if (TRY(file.mapping->has_lost_mapping_lock(caller)))
+    return file.mapping->reclaim_lock(caller).map([](bool) {});
+  file.locked_version.compare_exchange_strong(old_version, version);
+  return {};
 }
 
 Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
@@ -131,6 +169,8 @@ Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
     if (version && *version != file.unrequested_version) {
       std::ignore = yield_mapping_lock(file, *version, prepare_wait());
     }
+    if (version && *version != file.locked_version)
+      std::ignore = confirm_mapping_lock(file, prepare_wait);
   }
   return {};
 }

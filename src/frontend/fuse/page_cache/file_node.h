@@ -280,6 +280,12 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     return marks;
   }
 
+  // Makes the changes through `file` advance `content_version` and `locked_version`.
+  void track_versions(File& file) {
+    MountSupport::track_content_version(file, content_version);
+    MountSupport::track_content_version(file, locked_version);
+  }
+
   const uint64_t node_id;
   const InodeNumber inode;
   std::atomic<uint32_t> handle_count = 0;
@@ -298,6 +304,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<bool> has_uncopied_pages = false;
   // Every cached page has the content of this version or a later one, or is being invalidated.
   std::atomic<uint64_t> content_version;
+  // The latest content version that this host has seen or made while it had the mapping lock.
+  std::atomic<uint64_t> locked_version = 0;
 
   // Counts the decreases of the size, at which the kernel drops dirty pages without a WRITE.
   std::atomic<uint64_t> shrink_count = 0;
@@ -372,6 +380,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<uint32_t> reported_error_count = 0;
   // Counts those errors after which pages were discarded.
   std::atomic<uint32_t> discard_count = 0;
+  // Pages were discarded, and no stat() has reported that.
+  std::atomic<bool> should_fail_status = false;
 
   std::mutex execution_mutex;  // Never held during a pool operation.
   std::weak_ptr<File> execution_mark;

@@ -222,19 +222,36 @@ Result<bool> WritableMapping::save_pages(const Caller& caller, uint64_t offset,
   return is_complete;
 }
 
+Result<bool> WritableMapping::save_pages_under_lock(const Caller& caller, uint64_t offset,
+                                                    std::span<const std::byte> data,
+                                                    LockHolders lock_holders) {
+  while (true) {
+    Result<bool> is_complete = save_pages(caller, offset, data, lock_holders);
+    if (is_complete || is_retriable(is_complete.error()) || !TRY(has_lost_mapping_lock(caller)))
+      return is_complete;
+    if (!TRY(reclaim_lock(caller))) {
+      discard_pages(kWholeFile, {EIO, "another host has used the file since its lock was lost"});
+      return false;
+    }
+  }
+}
+
 Result<void> WritableMapping::write_pages(const Caller& caller, uint64_t offset,
                                           std::span<const std::byte> data,
                                           LockHolders lock_holders) {
   const ByteRange range{offset, round_up(data.size(), kBlockSize)};
   erase_retained_pages(range);
   forget_pending_writes(range);
-  const Result<bool> is_complete = save_pages(caller, offset, data, lock_holders);
+  const Result<bool> is_complete = save_pages_under_lock(caller, offset, data, lock_holders);
   if (is_complete.value_or(false)) return {};
   if (is_complete) {
     const auto conflict = make_error(
         EIO, "a dirty page between the offsets {} and {} was outdated by another host or discarded",
         offset, offset + data.size());
     if (!loss_) loss_ = {conflict.value()};
+    for (const auto& [page_offset, page] : select_pages(pages_, range)) {
+      if (page.is_discarded) append_page(loss_->discarded_ranges, page_offset);
+    }
     return conflict;
   }
   Error error = is_complete.error();
@@ -314,8 +331,13 @@ Result<bool> WritableMapping::has_lost_mapping_lock(const Caller& caller) {
   return !TRY(MountSupport::has_intact_locks(file_, caller));
 }
 
-void WritableMapping::replace_file(File file) {
-  file_ = std::move(file);
+Result<bool> WritableMapping::reclaim_lock(const Caller& caller) {
+  std::optional<File> file = TRY(callbacks_.reclaim_lock(caller));
+  if (file) replace_file(std::move(*file));
+  return file.has_value();
+}
+
+void WritableMapping::discard_all_pages() {
   for (auto& [offset, page] : pages_) page.is_discarded = true;
 }
 

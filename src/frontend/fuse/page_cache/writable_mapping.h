@@ -58,6 +58,11 @@ class WritableMapping {
     };
     // Returns the largest size to which a call of this host has extended the file, or is doing so.
     std::function<uint64_t()> get_local_size = [] { return 0; };
+    // Follows the loss of the mapping lock. Returns a handle that has the lock, unless the pages
+    // must be discarded.
+    std::function<Result<std::optional<File>>(const Caller&)> reclaim_lock = [](const Caller&) {
+      return std::nullopt;
+    };
   };
 
   // `file` has the mapping lock.
@@ -88,8 +93,12 @@ class WritableMapping {
   Result<bool> is_requested(const Caller& caller) {
     return MountSupport::is_mapping_requested(file_, caller);
   }
-  // Discards every page. `file` has taken the mapping lock again.
-  void replace_file(File file);
+  // Takes a lost mapping lock again. Returns false if the pages cannot be kept.
+  Result<bool> reclaim_lock(const Caller& caller);
+  // `file` has taken the mapping lock again.
+  void replace_file(File file) { file_ = std::move(file); }
+  // Follows the loss of the mapping lock. The next WRITE of each page is a Loss.
+  void discard_all_pages();
   // Counts the calls of read_pages() and write_pages() on all mappings.
   static uint64_t get_update_count() { return update_count_; }
   // Like write_pages(), for `data` that was read from the page cache after `update_count`. A page
@@ -174,6 +183,9 @@ class WritableMapping {
   // Returns false if a store may have been omitted.
   Result<bool> save_pages(const Caller& caller, uint64_t offset, std::span<const std::byte> data,
                           LockHolders lock_holders);
+  // Like save_pages(), but takes a lost mapping lock again or discards all pages.
+  Result<bool> save_pages_under_lock(const Caller& caller, uint64_t offset,
+                                     std::span<const std::byte> data, LockHolders lock_holders);
   void record_attempt(const MappedStores& stores);
   static void resolve_attempt(Copy& copy, std::span<const std::byte> current);
   // Returns false if that would exceed the limit.

@@ -146,7 +146,7 @@ Result<fuse_open_out> PoolHandler::add_file_handle(File file, std::shared_ptr<Fi
       return make_error(EPERM);
     }
     handle->synced_error_count = node->reported_error_count.load();
-    MountSupport::track_content_version(handle->file, node->content_version);
+    node->track_versions(handle->file);
     if ((flags & O_TRUNC) != 0) {
       std::ignore = file_cache_.take_lost_store_error(node->inode);
       const bool is_write_possible = node->handle_count > 1;

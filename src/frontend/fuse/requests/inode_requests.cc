@@ -43,6 +43,7 @@ Reply PoolHandler::get_attributes(const RequestContext& context) {
     if (mapped_file) {
       TRY(file_cache_.write_back_dirty_pages(*mapped_file, context.request.prepare_wait,
                                              kStatTimeout));
+      TRY(file_cache_.take_status_error(*mapped_file));
     }
   }
   // A permission check uses only the mode and the owner, which a pin has fixed.
@@ -152,10 +153,17 @@ Reply PoolHandler::set_attributes(const RequestContext& context) {
     TRY(FileCache::wait_for_blocked_read(*file, *update.size, context.request.prepare_wait));
     TRY(file_cache_.save_retained_stores(file->inode, context.request.prepare_wait));
   }
+  // An error only leaves the stores at risk of a discard, which their saving reports.
+  const auto confirm_mapping_lock = [&] {
+    if (file && (arguments.valid & FATTR_FH) == 0)
+      std::ignore = file_cache_.confirm_mapping_lock(*file, context.request.prepare_wait);
+  };
+  confirm_mapping_lock();
   const Attributes attributes =
       TRY(file ? file_cache_.run_forced_change(*file, context.request, update.size.has_value(),
                                                apply_update)
                : apply_update());
+  confirm_mapping_lock();
   return context.request.write_reply(encode_attributes(attributes));
 }
 
