@@ -291,21 +291,39 @@ std::shared_ptr<const FileCache::FileList> FileCache::list_paged_files() {
   return paged_file_list_;
 }
 
-Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
+Result<FileCache::FileList> FileCache::list_outdated_files(const Caller& caller) {
   const auto files = list_paged_files();
   std::vector<ContentState> states(files->size());
   std::ranges::transform(*files, states.begin(), &FileNode::copy_content_state);
-  TRY(MountSupport::update_content_states(file_system_, {}, states));
+  TRY(MountSupport::update_content_states(file_system_, caller, states));
+  FileList outdated_files;
   for (size_t index = 0; index < files->size(); ++index) {
     const auto& file = (*files)[index];
-    if (file->record_content_state(states[index])) continue;
-    // A file that has been freed or is damaged fails its own requests.
-    const Result<Attributes> attributes = file_system_.get_attributes({}, file->inode);
-    if (!attributes) continue;
-    // A mapping that has had no fault yet depends on the size too.
-    TRY(file->has_pages() ? synchronize_file(*file, *attributes, prepare_wait)
-                          : refresh_attributes(*file, *attributes, prepare_wait).map([](bool) {}));
+    if (!file->record_content_state(states[index])) outdated_files.push_back(file);
   }
+  return outdated_files;
+}
+
+Result<void> FileCache::synchronize_outdated_file(FileNode& file, const PrepareWait& prepare_wait) {
+  const auto load_attributes = [&] {
+    return file_system_.get_attributes({.stop_token = prepare_wait()}, file.inode);
+  };
+  Result<void> result = load_attributes().and_then([&](const Attributes& attributes) {
+    // A mapping that has had no fault yet depends on the size too.
+    return file.has_pages() ? synchronize_file(file, attributes, prepare_wait)
+                            : refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
+  });
+  if (result || result.error().is_outage) return result;
+  // A file that is damaged, or has been closed and freed meanwhile, fails only its own requests.
+  const Result<Attributes> attributes = load_attributes();
+  return attributes || attributes.error().is_outage || attributes.error().code == EINTR
+             ? result
+             : Result<void>();
+}
+
+Result<void> FileCache::synchronize_all_pages(const PrepareWait& prepare_wait) {
+  for (const auto& file : TRY(list_outdated_files({})))
+    TRY(synchronize_outdated_file(*file, prepare_wait));
   return {};
 }
 

@@ -160,6 +160,9 @@ class FileCache {
   void add_paged_file(FileNode& file);
   std::shared_ptr<const FileList> list_paged_files();
   FileList list_mapped_files();
+  // Returns the open files whose cached size or pages may differ from the pool.
+  Result<FileList> list_outdated_files(const Caller& caller);
+  Result<void> synchronize_outdated_file(FileNode& file, const PrepareWait& prepare_wait);
   // Needs the file's `mapping_mutex`.
   void end_mapping(FileNode& file);
   // So do these. The first has an effect if the file has no O_RDWR handle and no retained page.
