@@ -91,35 +91,10 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   // lookup_requests.cc
   Reply look_up_name(const RequestContext& context);
   Reply look_up_node(const RequestContext& context, const BindingKey& key);
-  Reply reply_to_failed_lookup(const RequestContext& context, const BindingKey& key,
-                               const Error& error);
-  Error choose_lookup_error(const RequestContext& context, const BindingKey& key,
-                            const Error& error);
-  Result<void> verify_directory_names(RequestContext& context);
   Result<Attributes> find_child(const RequestContext& context, const BindingKey& key,
                                 std::optional<Attributes>& parent);
-  Result<Attributes> find_child_in_order(const RequestContext& context, const BindingKey& key,
-                                         std::optional<Attributes>& parent,
-                                         DentryMirror::Clock::time_point& load_time);
-  void wait_for_replies(const RequestContext& context, const DentryMirror::Overlap& overlap);
   Result<bool> is_name_cacheable(const RequestContext& context, const Attributes& child,
                                  std::optional<Attributes> parent);
-  bool is_anonymous_source_moved(const RequestContext& context, const BindingKey& key,
-                                 const Attributes& child);
-  bool is_rename_source_moved(const RequestContext& context, const BindingKey& key,
-                              const Attributes& child);
-  bool is_other_link(const RequestContext& context, const BindingKey& key, const FoundName& name);
-  bool is_name_gone(const RequestContext& context, const FoundName& name);
-  Result<void> probe_parent_lock(const RequestContext& context);
-  bool probe_name(const RequestContext& context, const BindingKey& key);
-  bool is_in_subtree(const RequestContext& context, uint64_t node_id, InodeNumber directory);
-  uint64_t find_refused_node(const RequestContext& context, const BindingKey& key,
-                             InodeNumber directory);
-  Result<std::optional<int>> find_sticky_level(const RequestContext& context, uint64_t parent_id,
-                                               uint32_t owner);
-  void record_sticky_level(const RequestContext& context, const BindingKey& key,
-                           const Attributes& child, std::optional<int> min_level);
-  Result<void> refuse_rename_alias(const RequestContext& context, FileNode* file);
   Attributes report_lookup(const RequestContext& context, uint64_t node_id, Attributes attributes);
   Attributes add_pending_link(const RequestContext& context, uint64_t node_id,
                               Attributes attributes);
@@ -130,7 +105,40 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                   bool needs_alias = false);
   std::shared_ptr<FileNode> add_lookup(const RequestContext& context, uint64_t node_id,
                                        const Attributes& attributes);
+
+  // failed_lookups.cc
+  Reply reply_to_failed_lookup(const RequestContext& context, const BindingKey& key,
+                               const Error& error);
+  Error choose_lookup_error(const RequestContext& context, const BindingKey& key,
+                            const Error& error);
+  Result<void> verify_directory_names(RequestContext& context);
+
+  // rename_lookups.cc
+  bool is_rename_source_moved(const RequestContext& context, const BindingKey& key,
+                              const Attributes& child);
+  bool is_anonymous_source_moved(const RequestContext& context, const BindingKey& key,
+                                 const Attributes& child);
+  bool is_other_link(const RequestContext& context, const BindingKey& key, const FoundName& name);
+  Result<void> probe_parent_lock(const RequestContext& context);
+  Result<void> refuse_rename_alias(const RequestContext& context, FileNode* file);
+
+  // directory_moves.cc
+  bool probe_name(const RequestContext& context, const BindingKey& key);
+  bool is_in_subtree(const RequestContext& context, uint64_t node_id, InodeNumber directory);
+  uint64_t find_refused_node(const RequestContext& context, const BindingKey& key,
+                             InodeNumber directory);
+  void wait_for_replies(const RequestContext& context, const DentryMirror::Overlap& overlap);
+  Result<Attributes> find_child_in_order(const RequestContext& context, const BindingKey& key,
+                                         std::optional<Attributes>& parent,
+                                         DentryMirror::Clock::time_point& load_time);
+
+  // sticky_protection.cc
   Result<void> check_sticky_protection(const RequestContext& context, const char* protection_name);
+  Result<std::optional<int>> find_sticky_level(const RequestContext& context, uint64_t parent_id,
+                                               uint32_t owner);
+  bool is_name_gone(const RequestContext& context, const FoundName& name);
+  void record_sticky_level(const RequestContext& context, const BindingKey& key,
+                           const Attributes& child, std::optional<int> min_level);
 
   // name_requests.cc
   Reply reply_with_entry(const RequestContext& context, const BindingKey& key,

@@ -62,6 +62,10 @@ fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes,
   return reply;
 }
 
+bool supports_alias(const Attributes& attributes) {
+  return S_ISREG(attributes.mode) || S_ISDIR(attributes.mode) || S_ISLNK(attributes.mode);
+}
+
 fuse_statfs_out encode_space_usage(const SpaceUsage& usage) {
   const auto count_free = [](const Usage& units) {
     return units.capacity - std::min(units.used, units.capacity);

@@ -16,6 +16,8 @@ size_t write_attributes(Request& request, const Attributes& attributes);
 // A `node_id` of 0 makes a negative entry.
 fuse_entry_out encode_entry(uint64_t node_id, const Attributes& attributes,
                             std::chrono::nanoseconds name_timeout = {});
+// The alias of a FIFO or socket would be another pipe or address, and its use sends no request.
+bool supports_alias(const Attributes& attributes);
 fuse_statfs_out encode_space_usage(const SpaceUsage& usage);
 AttributeUpdate decode_attribute_update(const fuse_setattr_in& arguments);
 
