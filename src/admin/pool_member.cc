@@ -4,6 +4,12 @@
 #include "poolfs/make_pool.h"
 
 namespace poolfs {
+namespace {
+
+// Set exactly while the file is a replica.
+constexpr uint64_t kReplicaFeatures = kReplicationFeature | kPageSumsFeature;
+
+}  // namespace
 
 std::optional<MemberLabel> read_member_label(Pool& pool) {
   const Result<Superblock> superblock = fetch_unchecked_superblock(pool);
@@ -24,8 +30,8 @@ Result<void> set_replication_feature(const MappedPool& member, bool is_replicate
   Superblock superblock;
   member.get_memory().try_read({}, get_writable_bytes(superblock));
   if (!superblock.is_replicated() && !is_replicated) return {};
-  const uint64_t features = (superblock.features & ~kReplicationFeature) | kCheckedReplicaFeature |
-                            (is_replicated ? kReplicationFeature : 0);
+  const uint64_t features = (superblock.features & ~kReplicaFeatures) | kCheckedReplicaFeature |
+                            (is_replicated ? kReplicaFeatures : 0);
   if (superblock.features == features) return {};
   if (!has_valid_checksum(superblock)) {
     return make_corruption_error("{}: the superblock has a wrong checksum", member.get_location());
@@ -50,7 +56,7 @@ Result<void> make_pool_member(const std::filesystem::path& path, Pool& other_mem
     return make_error(EINVAL, "{}: the pool has {} members, so --member is 1 to {}, not {}",
                       other_member.get_location(), member_count, member_count - 1, member_index);
   }
-  superblock.features &= ~(kReplicationFeature | kCheckedReplicaFeature);
+  superblock.features &= ~(kReplicaFeatures | kCheckedReplicaFeature);
   superblock = make_member_superblock(superblock, member_index);
   const std::filesystem::path target = TRY(resolve_pool_path(path));
   const NewPoolFile file = TRY(NewPoolFile::create(target, should_overwrite));

@@ -29,7 +29,10 @@ std::string describe_state(const ReplicaStatus& status) {
                        format_size(status.identity.file_size));
   }
   if (status.is_claiming != 0) return "waits for the arbiter or its peer";
-  if (status.is_serving() || status.role == ReplicaRole::kBackup) return "current";
+  if (status.is_serving() || status.role == ReplicaRole::kBackup) {
+    if (status.damaged_page_count == 0) return "current";
+    return fmt::format("current, with {} damaged pages", status.damaged_page_count);
+  }
   return fmt::format(
       "file state: {}{}", get_file_state_name(status.record.state),
       status.checksum_state == ChecksumState::kDamaged ? ", with a wrong checksum" : "");

@@ -26,11 +26,14 @@ inline constexpr uint64_t kCheckedReplicaFeature = 64;
 // fs/data/image_checksum_file.h. It has two bits, so that has_valid_checksum() detects a flipped
 // one.
 inline constexpr uint64_t kImageChecksumFileFeature = 128 | 256;
+// The file of a replica has a sums file, which an older server would not update. See
+// pool/integrity/page_sums_file.h.
+inline constexpr uint64_t kPageSumsFeature = 1024;
 inline constexpr uint64_t kHostFeatures = kExtendedRecordsFeature | kPathGuardFeature;
 // The bits of Superblock::features that this program implements.
 inline constexpr uint64_t kSupportedFeatures =
     kStripingFeature | kReplicationFeature | kCheckedReplicaFeature | kMetadataMemberFeature |
-    kHostFeatures | kChecksumFeature | kImageChecksumFileFeature;
+    kPageSumsFeature | kHostFeatures | kChecksumFeature | kImageChecksumFileFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };

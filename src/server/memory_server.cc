@@ -65,8 +65,16 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start_replica(
   TRY(server->open_port(options));
   ServerContext& context = server->context_;
   configuration.options.process_id = context.process->arbiter.get_run_id();
-  auto dirty_flag = server->pool_ ? TRY(DirtyFlag::acquire(*server->pool_, true)) : nullptr;
-  context.replica = std::make_unique<ReplicaDriver>(configuration, key, std::move(dirty_flag));
+  std::shared_ptr<DirtyFlag> dirty_flag;
+  std::unique_ptr<PageSumsFile> page_sums;
+  if (server->pool_) {
+    page_sums = TRY(PageSumsFile::open_file(*server->pool_, configuration.has_had_sums_file));
+    configuration.file.checksum_storage = page_sums->get_storage();
+    configuration.file.is_restored = page_sums->is_replica_restored();
+    dirty_flag = TRY(DirtyFlag::acquire(*server->pool_, true));
+  }
+  context.replica = std::make_unique<ReplicaDriver>(configuration, key, std::move(dirty_flag),
+                                                    std::move(page_sums));
   context.replica->start_timer();
   TRY(server->start_threads(options));
   return server;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
+#include "common/bits.h"
 #include "common/thread/interruptible_sleep.h"
 
 namespace poolfs {
@@ -32,10 +33,12 @@ class ReplicaDriver::Stream final : public LogStream {
 };
 
 ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const TokenKey& key,
-                             std::shared_ptr<DirtyFlag> dirty_flag)
+                             std::shared_ptr<DirtyFlag> dirty_flag,
+                             std::unique_ptr<PageSumsFile> page_sums)
     : configuration_(configuration),
       key_(key),
       dirty_flag_(std::move(dirty_flag)),
+      page_sums_(std::move(page_sums)),
       replica_(configuration.options, configuration.file, *this) {
   if (replica_.get_status().checksum_state == ChecksumState::kDamaged) {
     spdlog::warn(
@@ -45,12 +48,32 @@ ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const To
   }
 }
 
+// The release of the dirty flag is the last store to the file.
+ReplicaDriver::~ReplicaDriver() {
+  close_links();
+  if (!page_sums_) return;
+  {
+    const Lock lock(*this);
+    if (replica_.get_status().record.state == FileState::kDamaged) return;
+    dirty_flag_.reset();
+  }
+  if (const Result<void> result = page_sums_->record_stop(); !result)
+    spdlog::warn("{}", describe_error(result.error()));
+}
+
+Result<void> ReplicaDriver::mark_file_replicated() {
+  TRY(configuration_.mark_file_replicated());
+  if (page_sums_) page_sums_->confirm_replica();
+  return {};
+}
+
 void ReplicaDriver::discard_overwritten_file() {
   if (dirty_flag_ && !dirty_flag_->is_intact()) replica_.discard_file();
 }
 
 void ReplicaDriver::start_timer() {
   timer_ = std::jthread(std::bind_front(&ReplicaDriver::run_timer, this));
+  scrubber_ = std::jthread(std::bind_front(&ReplicaDriver::run_scrubber, this));
 }
 
 void ReplicaDriver::visit_replica(const std::function<void(Replica&)>& visit) {
@@ -60,6 +83,7 @@ void ReplicaDriver::visit_replica(const std::function<void(Replica&)>& visit) {
 
 void ReplicaDriver::close_links() {
   timer_ = {};
+  scrubber_ = {};
   const std::scoped_lock lock(mutex_);
   are_links_closed_ = true;
   for (const auto& link : links_) link->close_link();
@@ -122,25 +146,59 @@ Result<PrimaryRun*> ReplicaDriver::find_run(uint64_t run_id) {
 Result<ReplicaDriver::Admission> ReplicaDriver::admit_host(uint64_t previous_run_id) {
   const Lock lock(*this);
   PrimaryRun* run = replica_.get_primary_run();
-  if (run == nullptr) return make_error(ECANCELED);
-  replica_.ensure_run_stored();
+  if (run == nullptr || !run->get_history().is_intact()) return make_error(ECANCELED);
+  TRY(replica_.ensure_run_stored());
   const BatchHistory& history = run->get_history();
   return Admission{history.get_run_id(), TRY(history.find_last_position(previous_run_id)),
                    run->append_barrier()};
 }
 
+// Pages are hashed outside the mutex, which limits the throughput of a member. Only those that seem
+// damaged, as they do during a concurrent change, are hashed again under it.
 Result<ReplyPlan> ReplicaDriver::execute_batch(
-    uint64_t run_id, std::span<const PoolOperation> operations, const BackupRoute& route,
+    uint64_t run_id, std::span<PoolOperation> operations, const BackupRoute& route,
     const std::function<Result<void>()>& execute_operations) {
   const bool can_write = std::ranges::any_of(operations, &PoolOperation::can_write);
+  const uint64_t repair_version = replica_.get_repair_version();
+  for (PoolOperation& operation : operations) {
+    if (operation.is_dependent()) operation.set_resolved_range({});
+  }
   if (!can_write) TRY(execute_operations());
-  const Lock lock(*this);
-  PrimaryRun* run = TRY(find_run(run_id));
-  const ContentChecksum::Change change = replica_.begin_change(operations);
-  if (replica_.discard_unrepairable_file()) return make_error(ECANCELED);
-  if (can_write) TRY(execute_operations());
-  replica_.record_host_contact();
-  return run->finish_batch(operations, route);
+  const PageIndexes suspect_pages = replica_.find_suspect_pages(operations);
+  const ReplyPlan plan = TRY([&]() -> Result<ReplyPlan> {
+    const Lock lock(*this);
+    // This comes first, since a repair of the header would hide an older copy of the file.
+    if (!TRY(find_run(run_id))->get_history().is_intact()) return make_error(ECANCELED);
+    replica_.record_host_contact();
+    if (const auto refusal = replica_.verify_pages(suspect_pages))
+      return ReplyPlan{.refusal = refusal};
+    if (!can_write && replica_.get_repair_version() != repair_version)
+      return ReplyPlan{.refusal = BatchRefusal()};
+    return replica_.execute_batch(operations, route, execute_operations);
+  }());
+  if (can_write && !plan.refusal) verify_dependent_operations(operations, repair_version);
+  return plan;
+}
+
+// Their ranges are known only after the batch has had its effects, so it cannot be refused. But a
+// host must accept that they are skipped (invariant 6 of pool/pool.h).
+void ReplicaDriver::verify_dependent_operations(std::span<PoolOperation> operations,
+                                                uint64_t repair_version) {
+  std::vector<PoolOperation> dependent_operations;
+  std::ranges::copy_if(operations, std::back_inserter(dependent_operations),
+                       &PoolOperation::is_dependent);
+  const PageIndexes suspect_pages = replica_.find_suspect_pages(dependent_operations);
+  const auto has_damaged_page = [&] {
+    const Lock lock(*this);
+    return replica_.verify_pages(suspect_pages).has_value();
+  };
+  if ((suspect_pages.empty() || !has_damaged_page()) &&
+      replica_.get_repair_version() == repair_version) {
+    return;
+  }
+  for (PoolOperation& operation : operations) {
+    if (operation.is_dependent()) operation.set_resolved_range({});
+  }
 }
 
 Result<uint64_t> ReplicaDriver::append_barrier(uint64_t run_id) {
@@ -164,7 +222,35 @@ void ReplicaDriver::wake_released_sessions() {
   }
 }
 
+Result<ScrubReply> ReplicaDriver::scrub_region(Region region, ScrubMode mode) {
+  const PageIndexes suspect_pages = replica_.find_suspect_pages(region);
+  const Lock lock(*this);
+  return replica_.scrub_pages(suspect_pages, mode);
+}
+
+// The first pass begins after one period, since the start has verified every page.
+void ReplicaDriver::run_scrubber(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "replica-scrub");
+  const uint64_t segment_count =
+      divide_up(configuration_.file.memory.get_size(), kScrubSegmentSize);
+  const auto period = configuration_.scrub_period;
+  if (segment_count == 0 || !sleep_unless_stopped(period, stop_token)) return;
+  uint64_t step = 0;
+  do {
+    // This fails only for a file that was overwritten.
+    std::ignore =
+        scrub_region(*replica_.get_scrub_segment(step++ % segment_count), ScrubMode::kRepair);
+  } while (sleep_unless_stopped(
+      std::max<std::chrono::milliseconds>(period / segment_count, std::chrono::milliseconds(1)),
+      stop_token));
+}
+
 Result<ByteBuffer> ReplicaDriver::handle_request(const Frame& request) {
+  if (request.type == FrameType::kScrubRequest) {
+    const auto [segment_index, mode] = TRY(decode_message<ScrubRequest>(request.type, request));
+    const Region segment = TRY(replica_.get_scrub_segment(segment_index));
+    return make_frame(FrameType::kScrubReply, TRY(scrub_region(segment, mode)));
+  }
   const Lock lock(*this);
   return replica_.handle_request(request);
 }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "pool/integrity/dirty_flag.h"
+#include "pool/integrity/page_sums_file.h"
 #include "server/peer_links.h"
 #include "server/replication/replica.h"
 
@@ -18,6 +19,8 @@ struct ReplicaConfiguration {
   ReplicaOptions options;
   ReplicaFile file;
   std::function<Result<void>()> mark_file_replicated;
+  bool has_had_sums_file = false;
+  std::chrono::milliseconds scrub_period = std::chrono::hours(1);  // Of one pass over the file.
 };
 
 // Makes a session's event loop call it again. Runs on any thread, under the driver's mutex.
@@ -32,11 +35,13 @@ class ReplicaDriver : private ReplicaEnvironment {
     uint64_t required_sequence = 0;
   };
 
-  // `dirty_flag` is null if there is no file.
+  // `dirty_flag` and `page_sums` are null if there is no file.
   ReplicaDriver(const ReplicaConfiguration& configuration, const TokenKey& key,
-                std::shared_ptr<DirtyFlag> dirty_flag);
-  ~ReplicaDriver() override { close_links(); }
+                std::shared_ptr<DirtyFlag> dirty_flag,
+                std::unique_ptr<PageSumsFile> page_sums = nullptr);
+  ~ReplicaDriver() override;
 
+  // Also starts the scrubber.
   void start_timer();
   // Sends nothing from now on. A server that stops calls this before it closes its sessions.
   // Otherwise it would claim the ticket of its closed log, and might win.
@@ -51,7 +56,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   // For the sessions of hosts. Each fails with ECANCELED unless this replica is the primary, and
   // in the run `run_id`.
   Result<Admission> admit_host(uint64_t previous_run_id);
-  Result<ReplyPlan> execute_batch(uint64_t run_id, std::span<const PoolOperation> operations,
+  Result<ReplyPlan> execute_batch(uint64_t run_id, std::span<PoolOperation> operations,
                                   const BackupRoute& route,
                                   const std::function<Result<void>()>& execute_operations);
   Result<uint64_t> append_barrier(uint64_t run_id);
@@ -84,6 +89,9 @@ class ReplicaDriver : private ReplicaEnvironment {
   };
 
   void run_timer(const std::stop_token& stop_token);
+  void run_scrubber(const std::stop_token& stop_token);
+  Result<ScrubReply> scrub_region(Region region, ScrubMode mode);
+  void verify_dependent_operations(std::span<PoolOperation> operations, uint64_t repair_version);
   void prefault_join_region();
   // These require `mutex_`.
   Result<PrimaryRun*> find_run(uint64_t run_id);
@@ -98,12 +106,13 @@ class ReplicaDriver : private ReplicaEnvironment {
   void send_request(const std::string& address, ByteBuffer request) override;
   std::unique_ptr<LogStream> open_log(const std::string& address, uint64_t log_id) override;
   void notify_subscriber(uint64_t subscriber_id) override;
-  Result<void> mark_file_replicated() override { return configuration_.mark_file_replicated(); }
+  Result<void> mark_file_replicated() override;
   void report_event(const std::string& description) override;
 
   const ReplicaConfiguration configuration_;
   const TokenKey key_;
-  const std::shared_ptr<DirtyFlag> dirty_flag_;
+  std::shared_ptr<DirtyFlag> dirty_flag_;
+  const std::unique_ptr<PageSumsFile> page_sums_;
 
   std::mutex mutex_;
   bool are_links_closed_ = false;
@@ -116,6 +125,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   std::vector<std::string> announced_addresses_;
   Replica replica_;
   std::jthread timer_;
+  std::jthread scrubber_;
 };
 
 }  // namespace poolfs

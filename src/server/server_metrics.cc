@@ -34,6 +34,8 @@ std::vector<MetricSample> make_replica_samples(const ReplicaStatus& status) {
       {"replica_synchronized_bytes", "Bytes of this replica that are known to be current",
        status.synchronized_bytes},
       {"replica_copied_bytes", "Bytes that the latest catch-up has received", status.copied_bytes},
+      {"replica_damaged_pages", "Pages that were found damaged, and are not repaired",
+       status.damaged_page_count},
   };
   for (uint8_t index = 0; index < static_cast<uint8_t>(ReplicaRole::kUnreplicated); ++index) {
     const ReplicaRole role{index};

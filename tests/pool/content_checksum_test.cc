@@ -14,8 +14,16 @@ class ReplicaFileTest : public testing::Test {
   static constexpr PoolOffset kAddress{1024};
   static constexpr Region kCoveredRegion{PoolOffset{4096}, 4096};
 
-  ContentChecksum load_checksum() const {
-    return {memory_, kAddress, {{PoolOffset{3200}, 512}, kCoveredRegion}, true};
+  static constexpr uint64_t kCoveredPage = 1;
+
+  ContentChecksum load_checksum(std::span<uint64_t> storage = {}) const {
+    return {memory_, kAddress, {{PoolOffset{3200}, 512}, kCoveredRegion}, true, 4096, storage};
+  }
+
+  static PageIndexes list_damaged_pages(const ContentChecksum& checksum) {
+    PageIndexes pages = {0, 1, 2};
+    std::erase_if(pages, [&](uint64_t index) { return checksum.has_expected_sum(index); });
+    return pages;
   }
 
   std::vector<Word> words_ = std::vector<Word>(3 * 4096 / sizeof(Word));
@@ -26,7 +34,7 @@ class ReplicaFileTest : public testing::Test {
 TEST_F(ReplicaFileTest, ChecksumFollowsOverlappingAndUnalignedChanges) {
   ContentChecksum checksum = load_checksum();
   EXPECT_EQ(checksum.get_state(), ChecksumState::kUnverified);
-  checksum.accept_content();
+  checksum.store_expected_sum();
   std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
   for (int round = 0; round < 1000; ++round) {
     std::vector<Region> regions(1 + random() % 6);
@@ -40,12 +48,14 @@ TEST_F(ReplicaFileTest, ChecksumFollowsOverlappingAndUnalignedChanges) {
       ASSERT_NE(load_checksum().get_state(), ChecksumState::kDamaged);
     }
     ASSERT_EQ(load_checksum().get_state(), ChecksumState::kVerified);
-    ASSERT_FALSE(checksum.take_damage_event());
+    ASSERT_EQ(list_damaged_pages(checksum), PageIndexes());
+    ASSERT_EQ(checksum.verify_pages({0, 1, 2}), std::nullopt);
+    ASSERT_EQ(checksum.get_repaired_page_count(), 0);
   }
 }
 
 TEST_F(ReplicaFileTest, ChecksumDetectsEachChangedByte) {
-  load_checksum().accept_content();
+  load_checksum().store_expected_sum();
   for (std::byte& byte : memory_.get_bytes(kCoveredRegion)) {
     byte = std::byte{0x80};
     ASSERT_EQ(load_checksum().get_state(), ChecksumState::kDamaged);
@@ -104,11 +114,10 @@ TEST_F(ReplicaFileTest, DamagedPageIsRepairedOnlyFromItsCurrentContent) {
   }
   const std::vector current_content(page.begin(), page.end());
   page[100] = std::byte{2};
-  const Region file{PoolOffset{}, bytes_.size()};
-  EXPECT_EQ(checksum.list_damaged_pages(file), std::vector{kCoveredRegion});
-  EXPECT_FALSE(checksum.repair_page(kCoveredRegion, old_content));
-  EXPECT_TRUE(checksum.repair_page(kCoveredRegion, current_content));
-  EXPECT_TRUE(checksum.list_damaged_pages(file).empty());
+  EXPECT_EQ(list_damaged_pages(checksum), PageIndexes{kCoveredPage});
+  EXPECT_FALSE(checksum.repair_page(kCoveredPage, old_content));
+  EXPECT_TRUE(checksum.repair_page(kCoveredPage, current_content));
+  EXPECT_TRUE(list_damaged_pages(checksum).empty());
   EXPECT_EQ(load_checksum().get_state(), ChecksumState::kVerified);
 }
 
@@ -120,11 +129,63 @@ TEST_F(ReplicaFileTest, RepairDoesNotUndoAChangeThatStoresTheDamagedValue) {
     const std::vector old_content(page.begin(), page.end());
     ContentChecksum checksum = load_checksum();
     page[0] = {};
+    EXPECT_FALSE(checksum.verify_page(kCoveredPage));
     { const ContentChecksum::Change change(checksum, {{kCoveredRegion.offset, size}}); }
-    EXPECT_FALSE(checksum.repair_page(kCoveredRegion, old_content));
-    EXPECT_EQ(checksum.take_damage_event(), size != kCoveredRegion.size);
-    EXPECT_EQ(checksum.list_damaged_pages(kCoveredRegion).empty(), size == kCoveredRegion.size);
+    EXPECT_FALSE(checksum.repair_page(kCoveredPage, old_content));
+    EXPECT_EQ(checksum.get_marks().contains(kCoveredPage), size != kCoveredRegion.size);
+    EXPECT_EQ(list_damaged_pages(checksum).empty(), size == kCoveredRegion.size);
   }
+}
+
+TEST_F(ReplicaFileTest, SkippedOverwriteOfAPageKeepsItsDamageVisible) {
+  ContentChecksum checksum = load_checksum();
+  bytes_[5000] = std::byte{1};
+  ContentChecksum::Change(checksum, {kCoveredRegion}).exclude_unchanged_pages({});
+  EXPECT_FALSE(checksum.verify_page(kCoveredPage));
+}
+
+TEST_F(ReplicaFileTest, HeaderIsRepairedFromItsLatestCopy) {
+  ContentChecksum checksum = load_checksum();
+  {
+    const ContentChecksum::Change change(checksum, {{PoolOffset{3200}, 1}});
+    bytes_[3200] = std::byte{1};
+  }
+  const uint64_t repair_version = checksum.get_repair_version();
+  bytes_[3200] = bytes_[3300] = std::byte{2};
+  EXPECT_TRUE(checksum.verify_page(0));
+  EXPECT_EQ(std::pair(bytes_[3200], bytes_[3300]), std::pair(std::byte{1}, std::byte{0}));
+  EXPECT_NE(checksum.get_repair_version(), repair_version);
+}
+
+TEST_F(ReplicaFileTest, StoredSumsLocateDamageAlsoAfterAKillInsideAChange) {
+  std::vector<uint64_t> storage(ContentChecksum::compute_storage_size(bytes_.size()));
+  ContentChecksum checksum = load_checksum(storage);
+  checksum.store_expected_sum();
+  const auto expect_located_damage = [&] {
+    std::vector<uint64_t> stored_sums = storage;
+    const ContentChecksum successor = load_checksum(stored_sums);
+    EXPECT_EQ(successor.get_state(), ChecksumState::kDamaged);
+    EXPECT_EQ(successor.get_marks().size(), 1);
+    EXPECT_EQ(list_damaged_pages(successor), PageIndexes{kCoveredPage});
+  };
+  bytes_[5000] = std::byte{1};
+  expect_located_damage();
+  const ContentChecksum::Change change(checksum, {{PoolOffset{3200}, 1}});
+  bytes_[3200] = std::byte{1};
+  expect_located_damage();
+}
+
+TEST_F(ReplicaFileTest, StoredSumsOfAnotherContentAreDiscarded) {
+  std::vector<uint64_t> storage(ContentChecksum::compute_storage_size(bytes_.size()));
+  load_checksum(storage).store_expected_sum();
+  {
+    ContentChecksum checksum = load_checksum();
+    const ContentChecksum::Change change(checksum, {kCoveredRegion});
+    bytes_[5000] = std::byte{1};
+  }
+  const ContentChecksum checksum = load_checksum(storage);
+  EXPECT_EQ(checksum.get_state(), ChecksumState::kVerified);
+  EXPECT_EQ(list_damaged_pages(checksum), PageIndexes());
 }
 
 }  // namespace

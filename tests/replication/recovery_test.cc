@@ -277,7 +277,7 @@ TEST_F(LiveDamageTest, CatchUpUnderLoadRepairsThePrimary) {
   expect_files(url_, workload.finish_workload());
 }
 
-TEST_F(LiveDamageTest, ReplicaCatchesUpAfterAChangeOfADamagedPage) {
+TEST_F(LiveDamageTest, ReplicaRepairsADamagedPageThatABatchChanges) {
   const PoolOffset offset{read_file(first_.path).find(content_.substr(0, kPageSize))};
   for (Machine* machine : {&second_, &first_}) {
     damage_content(*machine);
@@ -285,10 +285,13 @@ TEST_F(LiveDamageTest, ReplicaCatchesUpAfterAChangeOfADamagedPage) {
     const auto connection = pool->create_connection(0);
     REQUIRE(connection->reconnect({}));
     auto write = PoolOperation::make_write(offset, get_bytes(content_[0]));
-    std::ignore = connection->execute({&write, 1}, {});  // The failover may precede the reply.
-    machine->server.wait_for_message("has a wrong checksum");
-    wait_for_redundancy(url_);
+    REQUIRE(connection->execute({&write, 1}, {}));
+    machine->server.wait_for_message("has repaired 1 damaged pages");
+    EXPECT_EQ(read_file(machine->path).substr(to_integer(offset), kPageSize),
+              content_.substr(0, kPageSize));
+    run_poolfs_checked({"fsck", "--repair", url_});
     EXPECT_TRUE(REQUIRE(join_pool(url_).read_file("saved")) == content_);
+    EXPECT_EQ(fetch_status(*machine).failover_count, 0);
   }
 }
 
@@ -338,7 +341,7 @@ TEST_F(TwoFailuresTest, FileOfVersion11GetsTheFeatureBitWithItsFirstRole) {
   for (Machine* machine : {&first_, &second_}) {
     machine->server.stop_process(SIGTERM);
     Superblock superblock = load_superblock(*machine);
-    superblock.features &= ~kCheckedReplicaFeature;
+    superblock.features &= ~(kCheckedReplicaFeature | kPageSumsFeature);
     superblock.checksum = compute_superblock_checksum(superblock);
     copy_bytes(get_bytes(superblock),
                REQUIRE(MappedPool::open_path(machine->path))->get_mapped_bytes());
@@ -346,6 +349,7 @@ TEST_F(TwoFailuresTest, FileOfVersion11GetsTheFeatureBitWithItsFirstRole) {
   start_pair();
   for (const Machine* machine : {&first_, &second_}) {
     EXPECT_NE(load_superblock(*machine).features & kCheckedReplicaFeature, 0);
+    EXPECT_NE(load_superblock(*machine).features & kPageSumsFeature, 0);
   }
 }
 

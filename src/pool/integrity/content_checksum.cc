@@ -1,34 +1,48 @@
 #include "pool/integrity/content_checksum.h"
 
 #include <numeric>
+#include <ranges>
 
 #include "common/bits.h"
 #include "common/thread/parallel_tasks.h"
 #include "pool/mapped/batch_executor.h"
+#include "pool/striped/striped_layout.h"
 
 namespace poolfs {
 namespace {
 
-// The tag of a valid checksum word.
+// The tag of the checksum word between two Changes. During one, it is 0.
 constexpr uint64_t kValidTag = 0x6d75'736b'6365'6863;
+// A batch changes no more pages of the default size.
+constexpr uint64_t kMaxChangedPageCount =
+    2 * kMaxBatchOperations + kMaxBatchBytes / ContentChecksum::kDefaultPageSize + 1;
 constexpr uint64_t kPagesPerTask = 16384;
 constexpr size_t kThreadCount = 8;
 
-// The mixing step of XXH3, with keys that depend on the offset.
-uint64_t compute_sum(PoolOffset offset, std::span<const std::byte> bytes) {
+// The mixing step of XXH3, with keys that depend on the offset. A concurrent store to `bytes` only
+// makes the result differ from the expected sum.
+[[gnu::no_sanitize_thread]] uint64_t compute_sum(PoolOffset offset,
+                                                 std::span<const std::byte> bytes) {
   constexpr uint64_t kValueKeyFactor = 0x9e37'79b1'85eb'ca87;
   constexpr uint64_t kTagKeyFactor = 0xc2b2'ae3d'27d4'eb4f;
   __extension__ using Product = unsigned __int128;
   uint64_t index = to_integer(offset) / sizeof(Word);
   uint64_t sum = 0;
   for (size_t position = 0; position < bytes.size(); position += sizeof(Word), ++index) {
-    Word word;
-    std::memcpy(static_cast<void*>(&word), bytes.data() + position, sizeof(word));
+    uint64_t value = 0;
+    uint64_t tag = 0;
+    __builtin_memcpy(&value, bytes.data() + position, sizeof(value));
+    __builtin_memcpy(&tag, bytes.data() + position + sizeof(value), sizeof(tag));
     const Product product =
-        Product{word.value ^ (index * kValueKeyFactor)} * (word.tag ^ (index * kTagKeyFactor));
+        Product{value ^ (index * kValueKeyFactor)} * (tag ^ (index * kTagKeyFactor));
     sum += static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
   }
   return sum;
+}
+
+bool have_overlap(Region first, Region second) {
+  return std::max(first.offset, second.offset) <
+         std::min(first.offset + first.size, second.offset + second.size);
 }
 
 }  // namespace
@@ -41,81 +55,80 @@ void ContentChecksum::visit_covered_parts(Region page, const auto& visit) const 
   }
 }
 
+void ContentChecksum::store_changed_pages(const auto& page_indexes) {
+  if (std::size(page_indexes) >= changed_pages_.size()) return store_checksum({});
+  uint64_t unchanged_sum = sum_;
+  size_t count = 0;
+  for (const uint64_t index : page_indexes) {
+    changed_pages_[++count] = index;
+    unchanged_sum -= get_page_sum(index);
+  }
+  changed_pages_[0] = count;
+  store_checksum({.value = unchanged_sum + count});
+}
+
+size_t ContentChecksum::compute_storage_size(uint64_t file_size, uint64_t page_size) {
+  const uint64_t page_count = divide_up(file_size, page_size);
+  return page_count + 1 + std::min(page_count, kMaxChangedPageCount);
+}
+
 ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
                                  std::vector<Region> covered_regions, bool is_maintained,
-                                 uint64_t page_size)
+                                 uint64_t page_size, std::span<uint64_t> storage)
     : memory_(memory),
       address_(address),
       covered_regions_(std::move(covered_regions)),
       page_size_(page_size),
-      page_sums_(divide_up(memory.get_size(), page_size)) {
+      private_storage_(storage.empty() ? compute_storage_size(memory.get_size(), page_size) : 0),
+      header_copy_(std::min(memory.get_size(), kMemberHeaderSize)) {
+  if (storage.empty()) storage = private_storage_;
+  page_sums_ = storage.first(divide_up(memory.get_size(), page_size));
+  changed_pages_ = storage.subspan(page_sums_.size());
+  update_header_copy({PoolOffset{}, header_copy_.size()});
+
+  std::vector<uint64_t> computed_sums(page_sums_.size());
   const auto compute_page_sums = [&](size_t task_index) {
     const uint64_t end_index = std::min((task_index + 1) * kPagesPerTask, page_sums_.size());
     for (uint64_t index = task_index * kPagesPerTask; index < end_index; ++index) {
-      page_sums_[index] = compute_page_sum(get_page(index), memory.get_bytes(get_page(index)));
+      computed_sums[index] = compute_page_sum(index, memory.get_bytes(get_page(index)));
     }
     return Result<void>();
   };
   std::ignore = run_parallel_tasks(divide_up(page_sums_.size(), kPagesPerTask), kThreadCount,
                                    compute_page_sums);
+
+  Word word;
+  if (is_maintained) memory.try_load(address, word);
+  if (!adopt_stored_sums(word, computed_sums)) std::ranges::copy(computed_sums, page_sums_.begin());
   sum_ = std::reduce(page_sums_.begin(), page_sums_.end());
-  if (Word word; is_maintained && memory.try_load(address, word) && word.tag == kValidTag) {
-    initial_stored_sum_ = word.value;
-    state_ = word.value == sum_ ? ChecksumState::kVerified : ChecksumState::kDamaged;
+  initial_stored_sum_ = word.tag == kValidTag ? word.value : sum_;
+  if (!marks_.empty() || initial_stored_sum_ != sum_) {
+    state_ = ChecksumState::kDamaged;
+  } else if (word.tag == kValidTag) {
+    state_ = ChecksumState::kVerified;
   }
 }
 
-void ContentChecksum::accept_content() {
+bool ContentChecksum::adopt_stored_sums(const Word& word, std::span<const uint64_t> computed_sums) {
+  const uint64_t changed_count = word.tag == kValidTag ? 0 : changed_pages_[0];
+  if (word == Word{} || changed_count >= changed_pages_.size()) return false;
+  const std::span<const uint64_t> changed_pages = changed_pages_.subspan(1, changed_count);
+  uint64_t unchanged_sum = std::reduce(page_sums_.begin(), page_sums_.end());
+  for (const uint64_t index : changed_pages) {
+    if (index >= page_sums_.size()) return false;
+    unchanged_sum -= page_sums_[index];
+  }
+  if (unchanged_sum + changed_count != word.value) return false;
+  for (const uint64_t index : changed_pages) page_sums_[index] = computed_sums[index];
+  for (uint64_t index = 0; index < page_sums_.size(); ++index) {
+    if (page_sums_[index] != computed_sums[index]) mark_page(index);
+  }
+  return true;
+}
+
+void ContentChecksum::store_expected_sum() {
   state_ = ChecksumState::kVerified;
   store_checksum({sum_, kValidTag});
-}
-
-std::vector<Region> ContentChecksum::list_damaged_pages(Region region) const {
-  std::vector<Region> pages;
-  const uint64_t end_index = divide_up(to_integer(region.offset) + region.size, page_size_);
-  for (uint64_t index = to_integer(region.offset) / page_size_; index < end_index; ++index) {
-    if (!has_expected_sum(index)) pages.push_back(get_page(index));
-  }
-  return pages;
-}
-
-bool ContentChecksum::repair_page(Region page, std::span<const std::byte> bytes) {
-  const uint64_t index = to_integer(page.offset) / page_size_;
-  if (unrepairable_pages_.contains(index) || compute_page_sum(page, bytes) != page_sums_[index]) {
-    return false;
-  }
-  visit_covered_parts(page, [&](Region part) {
-    store_words(part.offset, bytes.subspan(to_integer(part.offset) % page_size_, part.size));
-  });
-  return true;
-}
-
-void ContentChecksum::accept_page(Region page) {
-  const uint64_t index = to_integer(page.offset) / page_size_;
-  add_to_sums(index, compute_page_sum(page, memory_.get_bytes(page)) - page_sums_[index]);
-  unrepairable_pages_.erase(index);
-  accept_content();
-}
-
-void ContentChecksum::set_mirrored_region(Region region) {
-  const std::span<const std::byte> bytes = memory_.get_bytes(region);
-  mirrored_region_ = region;
-  mirrored_bytes_.assign(bytes.begin(), bytes.end());
-}
-
-bool ContentChecksum::restore_mirrored_region() {
-  if (std::ranges::equal(memory_.get_bytes(mirrored_region_), mirrored_bytes_)) return false;
-  store_words(mirrored_region_.offset, mirrored_bytes_);
-  return true;
-}
-
-// A batch that only reads may load these words meanwhile.
-void ContentChecksum::store_words(PoolOffset offset, std::span<const std::byte> bytes) const {
-  for (size_t position = 0; position < bytes.size(); position += sizeof(Word)) {
-    Word word;
-    copy_bytes(bytes.subspan(position, sizeof(word)), get_writable_bytes(word));
-    BatchExecutor(memory_).push_back(PoolOperation::make_store(offset + position, word));
-  }
 }
 
 Region ContentChecksum::get_page(uint64_t page_index) const {
@@ -123,21 +136,136 @@ Region ContentChecksum::get_page(uint64_t page_index) const {
   return {PoolOffset{start}, std::min(page_size_, memory_.get_size() - start)};
 }
 
-uint64_t ContentChecksum::compute_page_sum(Region page, std::span<const std::byte> bytes) const {
+void ContentChecksum::append_pages(Region region, PageIndexes& pages) const {
+  if (region.size == 0) return;
+  const uint64_t end_index =
+      std::min(divide_up(to_integer(region.offset) + region.size, page_size_), get_page_count());
+  for (uint64_t index = to_integer(region.offset) / page_size_; index < end_index; ++index) {
+    pages.push_back(index);
+  }
+}
+
+void ContentChecksum::append_boundary_pages(Region region, PageIndexes& pages) const {
+  if (region.size == 0) return;
+  for (const PoolOffset boundary : {region.offset, region.offset + region.size}) {
+    if (to_integer(boundary) % page_size_ != 0) append_pages({boundary, 1}, pages);
+  }
+}
+
+// Nearly every Change stores to the header, whose comparison with its copy is also faster.
+void ContentChecksum::remove_intact_pages(PageIndexes& pages) const {
+  std::ranges::sort(pages);
+  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
+  std::erase_if(
+      pages, [this](uint64_t index) { return !is_header_page(index) && has_expected_sum(index); });
+}
+
+bool ContentChecksum::has_expected_sum(uint64_t page_index) const {
+  const uint64_t sum = compute_page_sum(page_index, memory_.get_bytes(get_page(page_index)));
+  return sum == get_page_sum(page_index);
+}
+
+bool ContentChecksum::verify_page(uint64_t page_index) {
+  if (is_header_page(page_index) && !marks_.contains(page_index)) {
+    bool is_repaired = false;
+    visit_covered_parts(get_page(page_index),
+                        [&](Region part) { is_repaired |= restore_header_part(part); });
+    if (is_repaired) ++repaired_page_count_;
+    return true;
+  }
+  if (!has_expected_sum(page_index)) {
+    mark_page(page_index);
+    return false;
+  }
+  if (marks_.erase(page_index) != 0) {
+    visit_covered_parts(get_page(page_index), [this](Region part) { update_header_copy(part); });
+  }
+  return true;
+}
+
+std::optional<uint64_t> ContentChecksum::verify_pages(const PageIndexes& pages) {
+  std::optional<uint64_t> damaged_page;
+  for (const uint64_t index : pages) {
+    if (!verify_page(index) && !damaged_page) damaged_page = index;
+  }
+  return damaged_page;
+}
+
+void ContentChecksum::mark_page(uint64_t page_index) {
+  if (marks_.try_emplace(page_index, get_next_mark_id()).second)
+    pages_by_mark_id_.push_back(page_index);
+}
+
+std::optional<uint64_t> ContentChecksum::find_marked_page(uint64_t mark_id) const {
+  const auto mark = marks_.find(pages_by_mark_id_[mark_id]);
+  if (mark == marks_.end() || mark->second != mark_id) return std::nullopt;
+  return mark->first;
+}
+
+uint64_t ContentChecksum::get_page_sum(uint64_t page_index) const {
+  return std::atomic_ref(page_sums_[page_index]).load(std::memory_order_relaxed);
+}
+
+uint64_t ContentChecksum::compute_page_sum(uint64_t page_index,
+                                           std::span<const std::byte> bytes) const {
   uint64_t sum = 0;
-  visit_covered_parts(page, [&](Region part) {
+  visit_covered_parts(get_page(page_index), [&](Region part) {
     sum += compute_sum(part.offset, bytes.subspan(to_integer(part.offset) % page_size_, part.size));
   });
   return sum;
 }
 
-bool ContentChecksum::has_expected_sum(uint64_t page_index) const {
-  const Region page = get_page(page_index);
-  return compute_page_sum(page, memory_.get_bytes(page)) == page_sums_[page_index];
+void ContentChecksum::set_page_sum(uint64_t page_index, uint64_t sum) {
+  store_changed_pages(std::array{page_index});
+  add_to_sums(page_index, sum - get_page_sum(page_index));
+  store_expected_sum();
+  if (has_expected_sum(page_index)) {
+    verify_page(page_index);
+  } else {
+    mark_page(page_index);
+  }
 }
 
+bool ContentChecksum::repair_page(uint64_t page_index, std::span<const std::byte> bytes) {
+  if (compute_page_sum(page_index, bytes) != get_page_sum(page_index)) return false;
+  visit_covered_parts(get_page(page_index), [&](Region part) {
+    store_repaired_words(part.offset,
+                         bytes.subspan(to_integer(part.offset) % page_size_, part.size));
+    update_header_copy(part);
+  });
+  repaired_page_count_ += marks_.erase(page_index);
+  return true;
+}
+
+void ContentChecksum::update_header_copy(Region region) {
+  if (to_integer(region.offset) >= header_copy_.size()) return;
+  copy_bytes(memory_.get_bytes(region), std::span(header_copy_).subspan(to_integer(region.offset)));
+}
+
+bool ContentChecksum::restore_header_part(Region region) {
+  const auto copy = std::span(header_copy_).subspan(to_integer(region.offset), region.size);
+  if (copy.empty() || std::memcmp(memory_.get_bytes(region).data(), copy.data(), copy.size()) == 0)
+    return false;
+  store_repaired_words(region.offset, copy);
+  return true;
+}
+
+// A batch that only reads may load these words meanwhile.
+void ContentChecksum::store_repaired_words(PoolOffset offset, std::span<const std::byte> bytes) {
+  ++repair_version_;
+  for (size_t position = 0; position < bytes.size(); position += sizeof(Word)) {
+    Word word;
+    copy_bytes(bytes.subspan(position, sizeof(word)), get_writable_bytes(word));
+    BatchExecutor(memory_).push_back(PoolOperation::make_store(offset + position, word));
+  }
+  ++repair_version_;
+}
+
+// A reader without the mutex accepts a page only if both its content and this sum are of one
+// version, so it needs no order.
 void ContentChecksum::add_to_sums(uint64_t page_index, uint64_t difference) {
-  page_sums_[page_index] += difference;
+  std::atomic_ref(page_sums_[page_index])
+      .store(get_page_sum(page_index) + difference, std::memory_order_relaxed);
   sum_ += difference;
 }
 
@@ -149,13 +277,11 @@ ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> r
     : checksum_(checksum) {
   const uint64_t page_size = checksum.page_size_;
   std::ranges::sort(regions, {}, &Region::offset);
-  const Region mirrored = checksum.mirrored_region_;
-  has_mirrored_region_ = std::ranges::any_of(regions, [mirrored](const Region& region) {
-    return region.offset < mirrored.offset + mirrored.size &&
-           mirrored.offset < region.offset + region.size;
-  });
+  has_mirrored_region_ =
+      std::ranges::any_of(regions, std::bind_front(have_overlap, checksum.mirrored_region_));
   if (has_mirrored_region_) checksum.restore_mirrored_region();
-  regions_.reserve(regions.size());
+  pages_.reserve(regions.size());
+  parts_.reserve(regions.size());
   for (const Region& covered : checksum.covered_regions_) {
     uint64_t previous_end = to_integer(covered.offset);
     const uint64_t covered_end = previous_end + covered.size;
@@ -166,38 +292,63 @@ ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> r
       previous_end = std::max(divide_up(end, sizeof(Word)) * sizeof(Word), start);
       while (start < previous_end) {
         const uint64_t size = std::min(previous_end - start, page_size - start % page_size);
-        regions_.push_back({PoolOffset{start}, size});
+        add_part({PoolOffset{start}, size});
         start += size;
       }
     }
   }
-  if (regions_.empty()) return;
-  uint64_t verified_page_index = UINT64_MAX;
-  for (const Region& region : regions_) {
-    const uint64_t page_index = to_integer(region.offset) / page_size;
-    if (region.size == page_size) {  // The change replaces any damage.
-      checksum.add_to_sums(page_index, -checksum.page_sums_[page_index]);
-      checksum.unrepairable_pages_.erase(page_index);
-      continue;
-    }
-    if (std::exchange(verified_page_index, page_index) != page_index &&
-        !checksum.has_expected_sum(page_index)) {
-      checksum.has_damage_event_ |= checksum.unrepairable_pages_.insert(page_index).second;
-    }
-    checksum.add_to_sums(page_index,
-                         -compute_sum(region.offset, checksum.memory_.get_bytes(region)));
+  if (pages_.empty()) return;
+  for (ChangedPage& page : pages_) {
+    uint64_t covered_size = 0;
+    checksum.visit_covered_parts(checksum.get_page(page.index),
+                                 [&](Region part) { covered_size += part.size; });
+    page.is_replaced = page.changed_size == covered_size;
+    if (page.is_replaced) page.difference = -checksum.get_page_sum(page.index);
   }
-  checksum.store_checksum({});
+  for (const auto& [region, page_position] : parts_) {
+    ChangedPage& page = pages_[page_position];
+    if (!page.is_replaced)
+      page.difference -= compute_sum(region.offset, checksum.memory_.get_bytes(region));
+  }
+  checksum.store_changed_pages(pages_ | std::views::transform(&ChangedPage::index));
+}
+
+void ContentChecksum::Change::add_part(Region region) {
+  const uint64_t page_index = to_integer(region.offset) / checksum_.page_size_;
+  if (pages_.empty() || pages_.back().index != page_index) pages_.push_back({.index = page_index});
+  pages_.back().changed_size += region.size;
+  parts_.push_back({region, pages_.size() - 1});
+}
+
+void ContentChecksum::Change::exclude_unchanged_pages(std::span<const Region> stored_regions) {
+  for (ChangedPage& page : pages_) {
+    page.is_excluded =
+        page.is_replaced &&
+        std::ranges::none_of(stored_regions,
+                             std::bind_front(have_overlap, checksum_.get_page(page.index)));
+  }
 }
 
 ContentChecksum::Change::~Change() {
-  if (has_mirrored_region_) checksum_.set_mirrored_region(checksum_.mirrored_region_);
-  if (regions_.empty()) return;
-  for (const Region& region : regions_) {
-    checksum_.add_to_sums(to_integer(region.offset) / checksum_.page_size_,
-                          compute_sum(region.offset, checksum_.memory_.get_bytes(region)));
+  if (has_mirrored_region_) checksum_.update_header_copy(checksum_.mirrored_region_);
+  if (pages_.empty()) return;
+  for (const auto& [region, page_position] : parts_) {
+    ChangedPage& page = pages_[page_position];
+    if (page.is_excluded) continue;
+    page.difference += compute_sum(region.offset, checksum_.memory_.get_bytes(region));
+    checksum_.update_header_copy(region);
   }
-  checksum_.accept_content();
+  for (ChangedPage& page : pages_) {
+    if (page.is_excluded) continue;
+    if (page.is_replaced) {
+      checksum_.marks_.erase(page.index);
+    } else if (page.difference == 0 && checksum_.marks_.contains(page.index)) {
+      // The change may have stored the damaged value, so the previous content must not match.
+      page.difference = 1;
+    }
+    checksum_.add_to_sums(page.index, page.difference);
+  }
+  checksum_.store_expected_sum();
 }
 
 }  // namespace poolfs

@@ -185,6 +185,11 @@ std::vector<PoolOperation> make_trailer_stores(uint64_t pool_size, PoolOffset of
           PoolOperation::make_store(kTrailerReferenceOffset, {to_integer(offset), id})};
 }
 
+bool is_dirty_flag_set(const MappedPool& pool) {
+  Word flag;
+  return pool.get_memory().try_load(kDirtyFlagOffset, flag) && (flag.value & kInUse) != 0;
+}
+
 Result<void> check_dirty_flag(const MappedPool& pool) {
   return check_pool_origin(pool, TRY(compute_identity(pool.get_file())),
                            TRY(pool.get_memory().load_word(kTrailerReferenceOffset)));

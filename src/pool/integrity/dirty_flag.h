@@ -88,6 +88,9 @@ class DirtyFlag {
 std::vector<PoolOperation> make_trailer_stores(uint64_t pool_size, PoolOffset offset, uint64_t id,
                                                uint64_t generation = 0);
 
+// True if the pool is in use, or its latest holder has not released the flag.
+bool is_dirty_flag_set(const MappedPool& pool);
+
 // Fails with EUCLEAN, and names the cause and the remedy, if the pool was in use when it was copied
 // or when its machine stopped.
 Result<void> check_dirty_flag(const MappedPool& pool);

@@ -13,7 +13,7 @@
 
 namespace poolfs {
 
-inline constexpr uint64_t kProtocolVersion = 4;
+inline constexpr uint64_t kProtocolVersion = 5;
 
 using TokenKey = std::array<uint8_t, 32>;
 using Nonce = std::array<uint8_t, 32>;

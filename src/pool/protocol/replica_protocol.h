@@ -66,7 +66,10 @@ struct ReplicaStatusFields {
   uint64_t synchronized_bytes = 0;
   uint64_t copied_bytes = 0;
   uint64_t is_retired = 0;  // A move has replaced this file's replica. It may be a spare since.
-  uint64_t expected_checksum = 0;  // Of the file's undamaged content.
+  uint64_t expected_checksum = 0;   // Of the file's undamaged content.
+  uint64_t damaged_page_count = 0;  // Found, and not repaired yet.
+  // Another program has changed or replaced the file since its server stopped. 0 after a role.
+  uint64_t is_restored = 0;
 
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
   bool can_accept_log() const {
@@ -91,11 +94,34 @@ struct Promotion {
   uint64_t max_term = 0;  // Of all replicas that the operator has reached.
 };
 
-// The body of a kScrubRequest is the index of a segment of the file. The kScrubReply has the number
-// of its pages with a wrong checksum. A kRejoinRequest has the `state_id` of a backup, or of a
-// primary whose backup can take over. That replica then gives up its role and catches up again; the
-// answer is a status.
 inline constexpr uint64_t kScrubSegmentSize = uint64_t{4} << 20;
+
+enum class ScrubMode : uint64_t {
+  kCount,   // Changes nothing.
+  kRepair,  // Starts the repair of each damaged page.
+  // Like kRepair. A primary also takes a page for intact if hosts verify all of its bytes, and the
+  // backup has no intact copy.
+  kAccept,
+};
+
+// Several may be sent at once.
+struct ScrubRequest {
+  uint64_t segment_index = 0;
+  ScrubMode mode = ScrubMode::kCount;
+};
+
+struct ScrubReply {
+  uint64_t damaged_page_count = 0;  // Includes the other two.
+  uint64_t pending_page_count = 0;  // Their repair has not ended.
+  uint64_t accepted_page_count = 0;
+};
+
+// Takes the place of the result of a request that uses a damaged page. No operation of the request
+// has had an effect. It follows as many bytes of bulk data as the result would.
+struct BatchRefusal {
+  PoolOffset page_offset{};
+  uint64_t is_final = 0;  // With 0, the page is being repaired, and the host repeats the request.
+};
 
 // Precedes the operations of a kRoutedBatch. If `log_id` is the primary's log to its backup, the
 // result is sent at once, and is valid only with the backup's answers:

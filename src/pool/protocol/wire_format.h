@@ -47,13 +47,14 @@ enum class FrameType : uint8_t {
   kLogTicket,
   kLogEnd,
   kLogAcknowledgement,
-  kLogRepairRequest,
-  kLogRepairReply,
+  kLogPageRequest,
+  kLogPageReply,
   kAnnouncement,  // From a replica, without a request: pool/protocol/replica_protocol.h.
   // Between fsck and a replica: pool/protocol/replica_protocol.h.
   kScrubRequest,
   kScrubReply,
-  kRejoinRequest,
+  kLogPage,       // Between servers.
+  kBatchRefusal,  // From a replica to a host.
 };
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.

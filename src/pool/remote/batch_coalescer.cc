@@ -102,6 +102,8 @@ RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperat
     lock.unlock();
   }
   const RequestOutcome& outcome = group->outcome.get();
+  // The request has had no effect, and the damaged page may be that of another batch.
+  if (is_corruption(outcome.result)) return execute_request_(batch, group->epoch, stop_token);
   if (!outcome.result) {
     const int code = stop_token.stop_requested() ? EINTR : ECONNRESET;
     return {make_error(code, "{}", outcome.result.error().message), outcome.broken_socket_id};

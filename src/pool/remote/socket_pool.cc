@@ -4,12 +4,16 @@
 
 #include <algorithm>
 
+#include "common/thread/interruptible_sleep.h"
 #include "pool/protocol/batch_codec.h"
 
 namespace poolfs {
 namespace {
 
+using std::chrono::milliseconds;
+
 constexpr std::chrono::seconds kMaxIdleTime{60};
+constexpr milliseconds kMaxRepairPollDelay{20};
 
 tl::unexpected<Error> make_epoch_error() {
   return make_error(ECONNRESET, "the server has restarted, or has revoked this host");
@@ -64,6 +68,24 @@ SocketPool::StartedRequest SocketPool::start_request(std::span<const PoolOperati
 RequestOutcome SocketPool::finish_request(StartedRequest request,
                                           std::span<PoolOperation> operations,
                                           const std::stop_token& stop_token) {
+  const uint64_t epoch = request.lease.empty() ? 0 : request.lease.front().connection.epoch;
+  for (milliseconds delay{1};; delay = std::min(2 * delay, kMaxRepairPollDelay)) {
+    RequestOutcome outcome = finish_attempt(request, operations, stop_token);
+    if (!request.refusal) return outcome;
+    if (request.refusal->is_final != 0) {
+      return {make_corruption_error(
+          "{}: the page at offset {} is damaged, and no running replica has an intact copy; see "
+          "`poolfs fsck --repair`",
+          connector_.get_url(), to_integer(request.refusal->page_offset))};
+    }
+    sleep_unless_stopped(delay, stop_token);
+    request = start_request(operations, epoch, stop_token);
+  }
+}
+
+RequestOutcome SocketPool::finish_attempt(StartedRequest& request,
+                                          std::span<PoolOperation> operations,
+                                          const std::stop_token& stop_token) {
   Result<size_t> result =
       request.status.and_then([&] { return receive_result(request, operations, stop_token); });
   // A stop request shuts the socket down, even if the reply has already arrived.
@@ -91,6 +113,12 @@ Result<size_t> SocketPool::receive_result(StartedRequest& request,
   socket.buffers.clear();
   append_bulk_buffers(operations, PoolOperation::Kind::kRead, socket.buffers);
   Frame frame = TRY(connection.socket.receive_reply(socket.buffers, kMaxFrameBodySize, stop_token));
+  if (frame.type == FrameType::kBatchRefusal) {
+    request.refusal = TRY(decode_message<BatchRefusal>(frame.type, frame));
+    request.backup.reset();  // The answer to its query may still arrive.
+    connection.socket.release_frame();
+    return 0;
+  }
   const FrameType result_type = frame.type;
   const bool is_provisional = request.backup && (result_type == FrameType::kCleanResult ||
                                                  result_type == FrameType::kLoggedResult);

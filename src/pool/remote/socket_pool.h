@@ -46,6 +46,7 @@ class SocketPool {
     // For a replicated member.
     ReplicaLocator::WaitScope wait{};
     std::optional<BackupSocket> backup{};
+    std::optional<BatchRefusal> refusal{};  // Received in place of the result.
   };
 
   SocketPool(ServerConnector& connector, uint64_t incarnation)
@@ -59,6 +60,8 @@ class SocketPool {
   // `operations` must be valid and within the limits of a batch.
   StartedRequest start_request(std::span<const PoolOperation> operations, uint64_t epoch,
                                const std::stop_token& stop_token);
+  // Repeats a request that a replica refuses during the repair of a page. If no replica has an
+  // intact copy of that page, it fails with a corruption error, and the request has had no effect.
   RequestOutcome finish_request(StartedRequest request, std::span<PoolOperation> operations,
                                 const std::stop_token& stop_token);
 
@@ -71,6 +74,8 @@ class SocketPool {
   SocketLease adopt_socket(RunSocket connection, const ConnectionIdentity& identity);
   void release_socket(SocketLease lease);
   void close_idle_sockets(uint64_t epoch);
+  RequestOutcome finish_attempt(StartedRequest& request, std::span<PoolOperation> operations,
+                                const std::stop_token& stop_token);
   Result<size_t> receive_result(StartedRequest& request, std::span<PoolOperation> operations,
                                 const std::stop_token& stop_token);
   static Result<void> confirm_result(StartedRequest& request, FrameType result_type,

@@ -18,21 +18,32 @@ Result<void> LogReceiver::apply_record(const Frame& record) {
   FrameReader reader(record.body);
   if (record.type == FrameType::kLogHashes) return compare_hashes(reader);
   if (record.type == FrameType::kLogChunk) return apply_chunk(reader);
-  if (record.type == FrameType::kLogRepairRequest) return handle_repair_request(reader);
+  if (record.type == FrameType::kLogPageRequest) return handle_page_request(record);
+  if (record.type == FrameType::kLogPageReply || record.type == FrameType::kLogPage)
+    return apply_page(record);
   TRY(expect_frame_type(record, FrameType::kLogEffects));
   return apply_effects(reader);
 }
 
 Result<void> LogReceiver::apply_effects(FrameReader& reader) {
   const uint64_t subscriber_id = TRY(reader.read_value<EffectsHeader>()).subscriber_id;
+  std::vector<PoolOperation> operations;
+  std::vector<Region> regions;
+  PageIndexes pages;
   while (!reader.is_at_end()) {
     const auto [offset, size] = TRY(reader.read_value<EffectHeader>());
     // A killed process must not leave half a word.
     const bool is_word = size == sizeof(Word) && to_integer(offset) % sizeof(Word) == 0;
-    auto operation = is_word ? PoolOperation::make_store(offset, TRY(reader.read_value<Word>()))
-                             : PoolOperation::make_write(offset, TRY(reader.read_bytes(size)));
-    const ContentChecksum::Change change(checksum_, {{offset, size}});
-    TRY(memory_.execute({&operation, 1}));
+    operations.push_back(is_word ? PoolOperation::make_store(offset, TRY(reader.read_value<Word>()))
+                                 : PoolOperation::make_write(offset, TRY(reader.read_bytes(size))));
+    checksum_.append_boundary_pages(regions.emplace_back(Region{offset, size}), pages);
+  }
+  // A damaged page is changed too, and the primary's reply then replaces it.
+  checksum_.remove_intact_pages(pages);
+  checksum_.verify_pages(pages);
+  {
+    const ContentChecksum::Change change(checksum_, std::move(regions));
+    TRY(memory_.execute(operations));
   }
   if (subscriber_id != 0) environment_.notify_subscriber(subscriber_id);
   return {};
@@ -68,21 +79,37 @@ Result<void> LogReceiver::apply_chunk(FrameReader& reader) {
   return {};
 }
 
-Result<void> LogReceiver::handle_repair_request(FrameReader& reader) {
-  const auto chunk_index = TRY(reader.read_value<uint64_t>());
-  if (missing_chunks_.empty() || missing_chunks_.front() != chunk_index) {
-    return make_error(EPROTO, "chunk {} of a repair request is not the next one", chunk_index);
-  }
+Result<void> LogReceiver::handle_page_request(const Frame& record) {
+  const uint64_t page_index = TRY(decode_page_request(record, checksum_));
+  checksum_.verify_page(page_index);
+  // The primary may find the bytes intact although this replica's expected sum is of an older page.
   ByteBuffer frame;
-  FrameWriter writer(frame, FrameType::kLogRepairReply);
-  writer.append_bytes(chunks_.get_chunk(chunk_index));
+  FrameWriter writer(frame, FrameType::kLogPageReply);
+  writer.append_value(PageRecord{page_index, checksum_.get_page_sum(page_index)});
+  writer.append_bytes(memory_.get_bytes(checksum_.get_page(page_index)));
   writer.finish_frame();
   append_to_buffer(unsent_replies_, frame);
   return {};
 }
 
+// The record describes the page at this position of the log.
+Result<void> LogReceiver::apply_page(const Frame& record) {
+  const auto [header, bytes] = TRY(decode_page(record, checksum_));
+  if (record.type == FrameType::kLogPageReply)
+    TRY(page_requests_.finish_request(header.page_index));
+  checksum_.set_page_sum(header.page_index, header.expected_sum);
+  if (!bytes.empty()) checksum_.repair_page(header.page_index, bytes);
+  return {};
+}
+
 ByteBuffer LogReceiver::make_acknowledgement(uint64_t size) {
   applied_size_ += size;
+  // Until then, the chunks of the copy replace damaged pages.
+  while (is_copy_complete()) {
+    const std::optional<uint64_t> page_index = page_requests_.begin_request(true);
+    if (!page_index) break;
+    append_to_buffer(unsent_replies_, make_frame(FrameType::kLogPageRequest, *page_index));
+  }
   ByteBuffer frame;
   FrameWriter writer(frame, FrameType::kLogAcknowledgement);
   writer.append_value(LogAcknowledgement{applied_size_});

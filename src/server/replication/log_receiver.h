@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "server/replication/page_exchange.h"
 #include "server/replication/replica_environment.h"
 #include "server/replication/replica_file.h"
 
@@ -16,18 +17,22 @@ class LogReceiver {
   bool is_copy_complete() const { return synchronized_bytes_ == memory_.get_size(); }
   uint64_t get_synchronized_bytes() const { return synchronized_bytes_; }
   uint64_t get_copied_bytes() const { return copied_bytes_; }
+  uint64_t get_first_unanswered_mark_id() const {
+    return page_requests_.get_first_unanswered_mark_id();
+  }
 
-  // For kLogEffects, kLogHashes, kLogChunk and kLogRepairRequest.
+  // For each record except kLogBegin, kLogTicket and kLogEnd.
   Result<void> apply_record(const Frame& record);
   // `size` counts the bytes of all records that were applied since the previous call. The
-  // result begins with the replies to those records.
+  // result begins with the replies to those records, and with the requests for marked pages.
   ByteBuffer make_acknowledgement(uint64_t size);
 
  private:
   Result<void> apply_effects(FrameReader& reader);
   Result<void> compare_hashes(FrameReader& reader);
   Result<void> apply_chunk(FrameReader& reader);
-  Result<void> handle_repair_request(FrameReader& reader);
+  Result<void> handle_page_request(const Frame& record);
+  Result<void> apply_page(const Frame& record);
 
   const PoolMemory& memory_;
   const ChunkedFile chunks_;
@@ -37,6 +42,7 @@ class LogReceiver {
   uint64_t hash_count_;
   std::deque<uint64_t> missing_chunks_;
   std::vector<uint64_t> unreported_chunks_;
+  PageRequests page_requests_{checksum_};
   ByteBuffer unsent_replies_;
   uint64_t synchronized_bytes_;
   uint64_t copied_bytes_ = 0;

@@ -13,13 +13,12 @@ constexpr uint64_t kMaxPendingHashCount = 128;
 }  // namespace
 
 LogSender::LogSender(const ReplicaOptions& options, const ReplicaFile& file,
-                     ContentChecksum& checksum, ReplicaEnvironment& environment,
-                     std::unique_ptr<LogStream> stream, const LogBegin& begin,
-                     uint64_t target_process_id)
+                     ContentChecksum& checksum, std::unique_ptr<LogStream> stream,
+                     const LogBegin& begin, uint64_t target_process_id)
     : options_(options),
+      memory_(file.memory),
       chunks_(file, options.chunk_size),
       checksum_(checksum),
-      environment_(environment),
       stream_(std::move(stream)),
       begin_(begin),
       target_process_id_(target_process_id),
@@ -64,6 +63,13 @@ void LogSender::append_heartbeat() {
 }
 
 void LogSender::append_ticket(const Ticket& ticket, uint32_t term) {
+  // The copy has given the target the damaged bytes, which it must not take for intact.
+  if (begin_.needs_copy != 0 && !has_appended_ticket()) {
+    for (const auto& [page_index, mark_id] : checksum_.get_marks()) {
+      append_record(FrameType::kLogPage,
+                    get_bytes(PageRecord{page_index, checksum_.get_page_sum(page_index)}));
+    }
+  }
   appended_.ticket_id = ticket.id;
   append_record(FrameType::kLogTicket, get_bytes(TicketRecord{ticket.id, term}),
                 std::as_bytes(std::span(ticket.arbiter_address)));
@@ -71,47 +77,53 @@ void LogSender::append_ticket(const Ticket& ticket, uint32_t term) {
 
 void LogSender::append_end(const LogEnd& end) { append_record(FrameType::kLogEnd, get_bytes(end)); }
 
-// The target may have the only intact copy of a page that is damaged here.
-void LogSender::append_chunk_or_repair_request() {
-  const uint64_t chunk_index = requested_chunks_.front();
-  const std::vector<Region> pages = checksum_.list_damaged_pages(chunks_.get_region(chunk_index));
-  if (repair_state_ != RepairState::kFailed && !pages.empty()) {
-    repair_state_ = RepairState::kRequested;
-    return append_record(FrameType::kLogRepairRequest, get_bytes(chunk_index));
+void LogSender::append_page_requests() {
+  while (const auto page_index = page_requests_.begin_request(has_appended_ticket())) {
+    append_record(FrameType::kLogPageRequest, get_bytes(*page_index));
   }
-  for (const Region& page : pages) checksum_.accept_page(page);
-  repair_state_ = RepairState::kNone;
+}
+
+void LogSender::append_page(FrameType type, uint64_t page_index) {
+  const Region page = checksum_.verify_page(page_index) ? checksum_.get_page(page_index) : Region();
+  append_record(type, get_bytes(PageRecord{page_index, checksum_.get_page_sum(page_index)}),
+                memory_.get_bytes(page));
+}
+
+// No batch has changed the page since the request, unless that has ended its mark.
+Result<std::optional<uint64_t>> LogSender::handle_page_reply(const Frame& frame) {
+  const auto [header, bytes] = TRY(decode_page(frame, checksum_));
+  const auto request = TRY(page_requests_.finish_request(header.page_index));
+  if (bytes.empty() || !checksum_.find_marked_page(request.mark_id)) return std::nullopt;
+  // The expected sum may be damaged itself, or stem from a change of the damaged page as a backup.
+  if (request.is_peer_current &&
+      checksum_.compute_page_sum(header.page_index, bytes) == header.expected_sum) {
+    checksum_.set_page_sum(header.page_index, header.expected_sum);
+  }
+  if (!checksum_.repair_page(header.page_index, bytes)) return std::nullopt;
+  return header.page_index;
+}
+
+// The target may have the only intact copy of a page that is damaged here.
+bool LogSender::append_chunk(const std::function<bool(uint64_t mark_id)>& is_mark_final) {
+  const uint64_t chunk_index = requested_chunks_.front();
+  PageIndexes pages;
+  checksum_.append_pages(chunks_.get_region(chunk_index), pages);
+  const auto awaits_repair = [&](uint64_t page_index) {
+    const auto mark = checksum_.get_marks().find(page_index);
+    return mark != checksum_.get_marks().end() && !is_mark_final(mark->second);
+  };
+  if (std::ranges::none_of(pages, awaits_repair)) checksum_.verify_pages(pages);
+  if (std::ranges::any_of(pages, awaits_repair)) return false;
   requested_chunks_.pop_front();
   ++appended_.chunk_count;
   append_record(FrameType::kLogChunk, get_bytes(chunk_index), chunks_.get_chunk(chunk_index));
+  return true;
 }
 
-Result<void> LogSender::repair_chunk(std::span<const std::byte> target_bytes) {
-  if (repair_state_ != RepairState::kRequested ||
-      target_bytes.size() != chunks_.get_region(requested_chunks_.front()).size) {
-    return make_error(EPROTO, "a repair reply of {} bytes was not requested", target_bytes.size());
-  }
-  const Region chunk = chunks_.get_region(requested_chunks_.front());
-  const std::vector<Region> pages = checksum_.list_damaged_pages(chunk);
-  size_t repaired_count = 0;
-  for (const Region& page : pages) {
-    const auto bytes =
-        target_bytes.subspan(to_integer(page.offset) % options_.chunk_size, page.size);
-    if (checksum_.repair_page(page, bytes)) ++repaired_count;
-  }
-  repair_state_ =
-      checksum_.list_damaged_pages(chunk).empty() ? RepairState::kNone : RepairState::kFailed;
-  environment_.report_event(
-      fmt::format("has repaired {} of {} damaged pages in the chunk at offset {} from its peer{}",
-                  repaired_count, pages.size(), to_integer(chunk.offset),
-                  repaired_count == pages.size() ? "" : "; run `poolfs fsck --data` on the pool"));
-  return {};
-}
-
-bool LogSender::continue_copy() {
-  if (!requested_chunks_.empty() && repair_state_ != RepairState::kRequested &&
-      appended_.chunk_count - acknowledged_.chunk_count < options_.max_sent_chunk_count) {
-    append_chunk_or_repair_request();
+bool LogSender::continue_copy(const std::function<bool(uint64_t mark_id)>& is_mark_final) {
+  if (!requested_chunks_.empty() &&
+      appended_.chunk_count - acknowledged_.chunk_count < options_.max_sent_chunk_count &&
+      append_chunk(is_mark_final)) {
     return true;
   }
   const uint64_t pending_count =
@@ -136,7 +148,10 @@ Region LogSender::get_next_hashed_region() const {
 }
 
 Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
-  if (frame.type == FrameType::kLogRepairReply) return repair_chunk(frame.body);
+  if (frame.type == FrameType::kLogPageRequest) {
+    append_page(FrameType::kLogPageReply, TRY(decode_page_request(frame, checksum_)));
+    return {};
+  }
   TRY(expect_frame_type(frame, FrameType::kLogAcknowledgement));
   FrameReader reader(frame.body);
   const uint64_t applied_size = TRY(reader.read_value<LogAcknowledgement>()).applied_size;

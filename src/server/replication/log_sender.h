@@ -5,7 +5,9 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
+#include "server/replication/page_exchange.h"
 #include "server/replication/replica_environment.h"
 #include "server/replication/replica_file.h"
 
@@ -26,8 +28,7 @@ struct LogPoint {
 class LogSender {
  public:
   LogSender(const ReplicaOptions& options, const ReplicaFile& file, ContentChecksum& checksum,
-            ReplicaEnvironment& environment, std::unique_ptr<LogStream> stream,
-            const LogBegin& begin, uint64_t target_process_id);
+            std::unique_ptr<LogStream> stream, const LogBegin& begin, uint64_t target_process_id);
 
   uint64_t get_log_id() const { return begin_.log_id; }
   uint64_t get_target_replica_id() const { return begin_.target_replica_id; }
@@ -37,20 +38,29 @@ class LogSender {
   uint64_t get_backlog_size() const { return appended_.size - acknowledged_.size; }
   // True once the target has acknowledged the whole copy.
   bool is_copy_complete() const;
-  // True if the next chunk has a damaged page that the target could not repair.
-  bool has_unrepaired_chunk() const { return repair_state_ == RepairState::kFailed; }
+  uint64_t get_first_unanswered_mark_id() const {
+    return page_requests_.get_first_unanswered_mark_id();
+  }
 
   void append_effects(std::span<const Effect> effects, const LogPoint& point,
                       uint64_t subscriber_id);
   void append_heartbeat();
   void append_ticket(const Ticket& ticket, uint32_t term);
   void append_end(const LogEnd& end);
-  // Appends one record of the copy. Returns false if the copy has ended or must wait.
-  bool continue_copy();
+  // For the marked pages, as far as the limit of pending requests allows.
+  void append_page_requests();
+  // `type` is kLogPage or kLogPageReply.
+  void append_page(FrameType type, uint64_t page_index);
+  // Appends one record of the copy. Returns false if the copy has ended or must wait. A chunk with
+  // a damaged page waits until `is_mark_final` says that no replica has an intact copy of that
+  // page.
+  bool continue_copy(const std::function<bool(uint64_t mark_id)>& is_mark_final);
   Region get_next_hashed_region() const;
 
-  // For a kLogAcknowledgement or a kLogRepairReply.
+  // For a kLogAcknowledgement or a kLogPageRequest.
   Result<void> handle_acknowledgement(const Frame& frame);
+  // Returns the page if the reply has repaired it.
+  Result<std::optional<uint64_t>> handle_page_reply(const Frame& frame);
   // The target's status shows that it receives this log. Unlike an acknowledgement, a status never
   // waits behind bulk data.
   void record_status() { silent_tick_count_ = 0; }
@@ -70,19 +80,16 @@ class LogSender {
     uint64_t chunk_count = 0;
   };
 
-  // Of the first requested chunk.
-  enum class RepairState : uint8_t { kNone, kRequested, kFailed };
-
   void begin_record(FrameType type, size_t body_size);
   void append_record(FrameType type, std::span<const std::byte> header,
                      std::span<const std::byte> payload = {});
-  void append_chunk_or_repair_request();
-  Result<void> repair_chunk(std::span<const std::byte> target_bytes);
+  bool append_chunk(const std::function<bool(uint64_t mark_id)>& is_mark_final);
+  bool has_appended_ticket() const { return appended_.ticket_id != TicketId(); }
 
   const ReplicaOptions& options_;
+  const PoolMemory& memory_;
   const ChunkedFile chunks_;
   ContentChecksum& checksum_;
-  ReplicaEnvironment& environment_;
   std::unique_ptr<LogStream> stream_;
   const LogBegin begin_;
   const uint64_t target_process_id_;
@@ -92,7 +99,7 @@ class LogSender {
   Prefix acknowledged_;
   std::deque<Prefix> unacknowledged_;      // One for each record.
   std::deque<uint64_t> requested_chunks_;  // They differ, and have not been appended.
-  RepairState repair_state_ = RepairState::kNone;
+  PageRequests page_requests_{checksum_};
   uint64_t silent_tick_count_ = 0;
   uint64_t unacknowledged_tick_count_ = 0;
 };

@@ -57,13 +57,19 @@ struct EffectHeader {
 };
 
 // A kLogHashes record has the hashes of the next chunks. A kLogChunk has an index and the bytes.
-// A kLogRepairRequest has the index of a chunk that is damaged in the primary's file. The target
-// returns its own bytes of that chunk in a kLogRepairReply.
 struct ChunkHash {
   uint64_t low = 0;
   uint64_t high = 0;
 
   bool operator==(const ChunkHash&) const = default;
+};
+
+// Either end of a log may send a kLogPageRequest, which has a page index. The kLogPageReply has
+// this header and the page's bytes. A primary omits the bytes of a damaged page. A kLogPage has the
+// same body, and comes from the primary without a request.
+struct PageRecord {
+  uint64_t page_index = 0;
+  uint64_t expected_sum = 0;  // The sender's.
 };
 
 // The last record of a log that the primary ends on purpose.

@@ -12,10 +12,16 @@ LogSender* Replica::find_log(uint64_t log_id) const {
   return nullptr;
 }
 
-void Replica::ensure_run_stored() {
-  if (run_->history_.is_run_stored()) return;
-  const ContentChecksum::Change change(checksum_, {run_->history_.get_run_region()});
+Result<void> Replica::ensure_run_stored() {
+  if (verify_region({kBatchHistoryOffset, kBatchHistoryRunCount * sizeof(Word)}))
+    return make_error(ECANCELED);
+  BatchHistory& history = run_->history_;
+  if (history.is_run_stored()) return {};
+  // The history may have been damaged when the run began.
+  TRY(history.begin_run(file_.memory, history.get_run_id()));
+  const ContentChecksum::Change change(checksum_, {history.get_run_region()});
   run_->ensure_run_stored();
+  return {};
 }
 
 void Replica::handle_primary_tick() {
@@ -69,7 +75,9 @@ void Replica::handle_status_as_primary(const std::string& address,
 void Replica::adopt_acceptance(const ReplicaRecord& peer_record) {
   // A log would lack these stores.
   if (!peer_record.is_accepted_and_unused() || !is_sole() || run_->join_log_) return;
-  const ContentChecksum::Change change(checksum_, {{PoolOffset{}, kMemberHeaderSize}});
+  const Region marks{get_high_water_mark_address(0), kMaxMemberCount * sizeof(Word)};
+  if (verify_region(marks)) return;
+  const ContentChecksum::Change change(checksum_, {marks});
   std::ignore = clear_high_water_marks(file_.memory);  // The first page exists.
 }
 
@@ -85,14 +93,16 @@ std::unique_ptr<LogSender> Replica::open_log(const std::string& address,
                        .identity = file_.identity,
                        .term = record_.term,
                        .needs_copy = needs_copy};
-  return std::make_unique<LogSender>(options_, file_, checksum_, environment_,
-                                     environment_.open_log(address, log_id), begin,
-                                     target.process_id);
+  return std::make_unique<LogSender>(
+      options_, file_, checksum_, environment_.open_log(address, log_id), begin, target.process_id);
 }
 
 bool Replica::continue_join() {
   repair_superblock();
-  return has_join() && run_->join_log_->continue_copy();
+  const bool has_appended =
+      has_join() && run_->join_log_->continue_copy(std::bind_front(&Replica::is_mark_final, this));
+  request_marked_pages();
+  return has_appended;
 }
 
 Region Replica::get_next_join_region() const {
@@ -148,12 +158,9 @@ Result<void> Replica::handle_acknowledgement(uint64_t log_id, const Frame& frame
   LogSender* log = find_log(log_id);
   if (state_.ended_stream) return {};  // An error would close it before the handover has arrived.
   if (log == nullptr) return make_error(ECANCELED);
-  TRY(log->handle_acknowledgement(frame));
-  // The move would retire the backup, which has the only intact copy of a page.
-  if (log->has_unrepaired_chunk() && run_->backup_log_) {
-    can_partner_continue() ? discard_file() : close_sent_log(log_id, "would copy a damaged page");
-    return make_error(ECANCELED);
-  }
+  TRY(frame.type == FrameType::kLogPageReply ? handle_page_reply(*log, frame)
+                                             : log->handle_acknowledgement(frame));
+  request_marked_pages();
   if (is_sole() && record_.partner_id != log->get_target_replica_id()) {
     record_.partner_id = log->get_target_replica_id();
     store_record(record_);
@@ -169,6 +176,7 @@ void Replica::close_sent_log(uint64_t log_id, std::string_view cause) {
   const LogSender* log = find_log(log_id);
   if (log == nullptr) return;
   if (run_->awaits_partner_) {
+    verify_region(run_->history_.get_run_region());
     const ContentChecksum::Change change(checksum_, {run_->history_.get_run_region()});
     run_->erase_run();
     set_role(ReplicaRole::kUnassigned, fmt::format("its partner {}", cause));

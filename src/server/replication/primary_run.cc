@@ -5,7 +5,6 @@
 #include "pool/protocol/batch_codec.h"
 
 namespace poolfs {
-namespace {
 
 using Kind = PoolOperation::Kind;
 
@@ -14,8 +13,6 @@ Region get_accessed_region(const PoolOperation& operation) {
   if (!operation.has_fixed_range()) return {};
   return {operation.offset, get_access_length(operation)};
 }
-
-}  // namespace
 
 PrimaryRun::PrimaryRun(const ReplicaOptions& options, const PoolMemory& memory)
     : options_(options), memory_(memory), writes_(memory.get_size()) {}
@@ -70,6 +67,13 @@ Result<void> PrimaryRun::collect_effects(std::span<const PoolOperation> operatio
   TRY(history_.advance_position());
   add_run_effect();
   return {};
+}
+
+std::vector<Region> PrimaryRun::list_stored_regions() const {
+  std::vector<Region> regions;
+  regions.reserve(effects_.size());
+  for (const Effect& effect : effects_) regions.push_back({effect.offset, effect.bytes.size()});
+  return regions;
 }
 
 void PrimaryRun::add_word_effect(PoolOffset address, const Word& word) {

@@ -14,10 +14,14 @@
 
 namespace poolfs {
 
+// Empty for a dependent operation that has not run.
+Region get_accessed_region(const PoolOperation& operation);
+
 struct ReplyPlan {
   FrameType type = FrameType::kBatchResult;
   uint64_t position = 0;           // For the result.
   uint64_t required_sequence = 0;  // Hold the reply until get_released_sequence() reaches this.
+  std::optional<BatchRefusal> refusal{};  // If set, it is sent at once in place of the result.
 };
 
 class PrimaryRun {
@@ -40,6 +44,8 @@ class PrimaryRun {
  private:
   friend class Replica;
 
+  // Of the latest batch.
+  std::vector<Region> list_stored_regions() const;
   void begin_join(std::unique_ptr<LogSender> log);
   bool waits_for_join() const;
   void release_replies();

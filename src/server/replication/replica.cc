@@ -1,7 +1,7 @@
 #include "server/replication/replica.h"
 
-#include "common/bits.h"
 #include "pool/mapped/batch_executor.h"
+#include "pool/protocol/batch_codec.h"
 
 namespace poolfs {
 namespace {
@@ -25,18 +25,28 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
       checksum_(file_.memory, file_.checksum_address,
                 file_.list_shared_regions(file_.checksummed_region),
                 record_.state != FileState::kUnreplicated,
-                std::min(ContentChecksum::kDefaultPageSize, options_.chunk_size)) {
+                std::min(ContentChecksum::kDefaultPageSize, options_.chunk_size),
+                file_.checksum_storage) {
   is_retired_ = is_replica_retired(file_.memory);
   checksum_.set_mirrored_region(file_.superblock_region);
 }
 
-ContentChecksum::Change Replica::begin_change(std::span<const PoolOperation> operations) {
+Result<ReplyPlan> Replica::execute_batch(std::span<const PoolOperation> operations,
+                                         const BackupRoute& route,
+                                         const std::function<Result<void>()>& execute_writes) {
   std::vector<Region> regions;
   for (const PoolOperation& operation : operations) {
-    if (operation.can_write()) regions.push_back({operation.offset, get_access_length(operation)});
+    if (operation.can_write()) regions.push_back(get_accessed_region(operation));
   }
-  if (!regions.empty()) regions.push_back(run_->history_.get_run_region());
-  return {checksum_, std::move(regions)};
+  if (regions.empty()) return run_->finish_batch(operations, route);
+  if (const auto refusal = verify_region(regions.emplace_back(run_->history_.get_run_region())))
+    return ReplyPlan{.refusal = refusal};
+  ContentChecksum::Change change(checksum_, std::move(regions));
+  TRY(execute_writes());
+  const ReplyPlan plan = TRY(run_->finish_batch(operations, route));
+  if (find_failed_index(operations) < operations.size())
+    change.exclude_unchanged_pages(run_->list_stored_regions());
+  return plan;
 }
 
 ReplicaStatus Replica::get_status() const {
@@ -51,7 +61,9 @@ ReplicaStatus Replica::get_status() const {
                         .checksum_state = checksum_.get_state(),
                         .file_index = options_.file_index,
                         .is_retired = is_retired_,
-                        .expected_checksum = checksum_.get_expected_sum()}};
+                        .expected_checksum = checksum_.get_expected_sum(),
+                        .damaged_page_count = checksum_.get_marks().size(),
+                        .is_restored = is_restored_}};
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
@@ -72,13 +84,15 @@ ReplicaStatus Replica::get_status() const {
 void Replica::store_record(const ReplicaRecord& record) {
   record_ = record;
   store_replica_record(file_.memory, record);
-  checksum_.accept_content();
+  checksum_.store_expected_sum();
 }
 
 Result<void> Replica::ensure_file_marked() {
   if (role_ != ReplicaRole::kUnassigned) return {};
   const ContentChecksum::Change change(checksum_, {file_.superblock_region});
-  return environment_.mark_file_replicated();
+  TRY(environment_.mark_file_replicated());
+  is_restored_ = false;
+  return {};
 }
 
 void Replica::set_role(ReplicaRole role, std::string_view cause) {
@@ -127,23 +141,6 @@ void Replica::record_host_contact() {
   tickets_.resume_claims();
 }
 
-bool Replica::can_partner_continue() const {
-  const LogSender* log = run_ ? run_->backup_log_.get() : nullptr;
-  return tickets_.has_valid_ticket() &&
-         (role_ == ReplicaRole::kBackup ||
-          (log != nullptr && log->get_acknowledged_ticket() == tickets_.get_latest_ticket().id));
-}
-
-// Rule 15. The partner has the only intact copy of the page, which a later join would overwrite.
-bool Replica::discard_unrepairable_file() {
-  if (checksum_.take_damage_event()) {
-    environment_.report_event("has found damage in a page that a batch changes");
-  }
-  if (!checksum_.has_unrepairable_page() || !can_partner_continue()) return false;
-  discard_file();
-  return true;
-}
-
 void Replica::repair_superblock() {
   if ((run_ || receiver_) && checksum_.restore_mirrored_region()) {
     environment_.report_event("has repaired its damaged superblock");
@@ -151,7 +148,7 @@ void Replica::repair_superblock() {
 }
 
 void Replica::handle_tick() {
-  discard_unrepairable_file();
+  report_page_events();
   repair_superblock();
   const bool was_claiming = tickets_.is_claiming();
   const bool should_poll = tick_count_++ % options_.poll_tick_count == 0;
@@ -205,27 +202,9 @@ Result<ByteBuffer> Replica::handle_request(const Frame& request) {
     return make_frame(FrameType::kBackupAnswer,
                       is_current ? BackupAnswer::kCurrent : BackupAnswer::kObsolete);
   }
-  if (request.type == FrameType::kScrubRequest) return handle_scrub_request(request);
-  if (request.type == FrameType::kRejoinRequest) {
-    // For the other servers, this equals a restart of this process (rule 9).
-    if (TRY(decode_message<uint64_t>(request.type, request)) == state_id_ &&
-        (role_ == ReplicaRole::kBackup || can_partner_continue()))
-      set_role(ReplicaRole::kUnassigned, "`poolfs fsck --repair` has requested a catch-up");
-    return encode_status(get_status());
-  }
   if (request.type != FrameType::kPromotion) return handle_status_request(request);
   handle_promotion(TRY(decode_message<Promotion>(request.type, request)));
   return encode_status(get_status());
-}
-
-Result<ByteBuffer> Replica::handle_scrub_request(const Frame& frame) const {
-  const auto index = TRY(decode_message<uint64_t>(FrameType::kScrubRequest, frame));
-  const uint64_t file_size = file_.memory.get_size();
-  if (!has_file() || index >= divide_up(file_size, kScrubSegmentSize))
-    return make_error(EPROTO, "the file has no segment {} to scrub", index);
-  const uint64_t offset = index * kScrubSegmentSize;
-  const Region segment{PoolOffset{offset}, std::min(kScrubSegmentSize, file_size - offset)};
-  return make_frame(FrameType::kScrubReply, uint64_t{checksum_.list_damaged_pages(segment).size()});
 }
 
 Result<ByteBuffer> Replica::handle_status_request(const Frame& frame) {
@@ -300,6 +279,7 @@ bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
     return peer.record.state == FileState::kAbsent ||
            (peer.role == ReplicaRole::kUnassigned && record_.supersedes_partner(peer.record));
   }
+  if (is_restored_ && peer.is_restored != 0) return false;  // Both may be from one backup.
   if (record_.state == FileState::kSole) {
     // If this file were an old copy, its partner would have a later term.
     const bool is_partner =

@@ -36,12 +36,24 @@ class Replica {
   // deferred (rule 4).
   void record_host_contact();
 
-  // For a primary. The result must exist while `operations` are executed.
-  ContentChecksum::Change begin_change(std::span<const PoolOperation> operations);
-  // Gives up the role, and returns true, if a change has met damage that the partner lacks.
-  bool discard_unrepairable_file();
-  // For a primary. Must precede the admission of each host.
-  void ensure_run_stored();
+  // For a primary that has verified the pages of `operations`. Calls `execute_writes` if they can
+  // write, unless the batch is refused. Otherwise they have been executed.
+  Result<ReplyPlan> execute_batch(std::span<const PoolOperation> operations,
+                                  const BackupRoute& route,
+                                  const std::function<Result<void>()>& execute_writes);
+  // For a primary. Must precede the admission of each host. Fails with ECANCELED while the batch
+  // history is damaged.
+  Result<void> ensure_run_stored();
+
+  // These four are thread-safe. Of the pages that a primary must verify for `operations`, or of
+  // those of `region`, the first two return the ones that they have not found intact.
+  PageIndexes find_suspect_pages(std::span<const PoolOperation> operations) const;
+  PageIndexes find_suspect_pages(Region region) const;
+  uint64_t get_repair_version() const { return checksum_.get_repair_version(); }
+  Result<Region> get_scrub_segment(uint64_t segment_index) const;
+  // Starts the repair of each damaged one of `pages`, and returns the refusal for the first.
+  std::optional<BatchRefusal> verify_pages(const PageIndexes& pages);
+  Result<ScrubReply> scrub_pages(const PageIndexes& pages, ScrubMode mode);
 
   void handle_tick();
   bool has_join() const { return run_ && run_->join_log_; }
@@ -81,12 +93,10 @@ class Replica {
   void become_sole(std::string_view cause, uint32_t min_term = 0);
   // Returns false if it has discarded the file.
   bool begin_run();
-  bool can_partner_continue() const;
   void repair_superblock();
   // True if `peer` is to take the place of this replica's partner.
   bool is_replacement(const ReplicaStatusFields& peer) const;
   void poll_servers();
-  Result<ByteBuffer> handle_scrub_request(const Frame& frame) const;
   Result<ByteBuffer> handle_status_request(const Frame& frame);
   void handle_promotion(const Promotion& promotion);
   void handle_status(const std::string& address, const ReplicaStatus& peer);
@@ -104,6 +114,15 @@ class Replica {
   void adopt_join_target();
   void close_sent_log(uint64_t log_id, std::string_view cause);
   void consider_handover(const ReplicaStatusFields& backup);
+
+  // page_repair.cc.
+  std::optional<BatchRefusal> verify_region(Region region);
+  void request_marked_pages();
+  // True if the other end of each open log lacks the page of that mark.
+  bool is_mark_final(uint64_t mark_id) const;
+  Result<void> handle_page_reply(LogSender& log, const Frame& frame);
+  bool accept_page(uint64_t page_index);
+  void report_page_events();
 
   // backup_role.cc.
   bool is_receiving(uint64_t log_id) const { return receiver_ && log_id == record_.log_id; }
@@ -133,6 +152,10 @@ class Replica {
   // It has handed over because no host reached it, and none has since. A move then waits (rule 17).
   bool is_cut_off_from_hosts_ = false;
   bool is_retired_ = false;
+  bool is_restored_ = file_.is_restored;
+  uint64_t reported_mark_count_ = 0;
+  uint64_t reported_final_mark_count_ = 0;
+  uint64_t reported_repair_count_ = 0;
   std::unique_ptr<PrimaryRun> run_;
   std::unique_ptr<LogReceiver> receiver_;  // Of kJoining and kBackup.
 

@@ -16,6 +16,13 @@ Region ChunkedFile::get_region(uint64_t chunk_index) const {
   return {PoolOffset{start}, std::min(chunk_size_, file_.memory.get_size() - start)};
 }
 
+bool ReplicaFile::is_verified_by_hosts(Region region) const {
+  return std::ranges::any_of(host_verified_regions, [region](const Region& verified) {
+    return verified.offset <= region.offset &&
+           region.offset + region.size <= verified.offset + verified.size;
+  });
+}
+
 std::vector<Region> ReplicaFile::list_shared_regions(Region region) const {
   uint64_t start = to_integer(region.offset);
   const uint64_t end = start + region.size;

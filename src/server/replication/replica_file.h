@@ -18,7 +18,13 @@ struct ReplicaFile {
   PoolOffset checksum_address{};
   Region checksummed_region{};
   Region superblock_region{};  // It has a checksum of its own, which was valid at the start.
+  // Hosts have checksums of their own for these bytes, which are disjoint and not adjacent.
+  std::vector<Region> host_verified_regions{};
+  // From the sums file, if there is one.
+  std::span<uint64_t> checksum_storage{};
+  bool is_restored = false;
 
+  bool is_verified_by_hosts(Region region) const;
   // Returns the parts of `region` that are outside `local_regions`.
   std::vector<Region> list_shared_regions(Region region) const;
 };

@@ -124,4 +124,12 @@ void BatchExecution::finish_result(uint64_t history_position, FrameType type) {
   release_buffer(bulk_data_);
 }
 
+void BatchExecution::refuse_request(const BatchRefusal& refusal, ByteBuffer& unsent_bytes) {
+  const size_t bulk_output_size = get_bulk_size(operations_, Kind::kRead);
+  unsent_bytes.resize(unsent_bytes.size() + bulk_output_size - reply_size_);
+  encode_message(FrameType::kBatchRefusal, refusal, *result_);
+  reply_size_ = bulk_output_size + result_->size();
+  release_buffer(bulk_data_);
+}
+
 }  // namespace poolfs

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "pool/mapped/batch_executor.h"
-#include "pool/protocol/wire_format.h"
+#include "pool/protocol/replica_protocol.h"
 #include "server/session/byte_stream.h"
 
 namespace poolfs {
@@ -28,8 +28,11 @@ class BatchExecution {
   // that `stream` does not accept to `unsent_bytes`.
   Result<bool> execute_operations(ByteStream& stream, ByteBuffer& unsent_bytes);
   void finish_result(uint64_t history_position, FrameType type = FrameType::kBatchResult);
+  // In place of finish_result(), after all operations or none were executed. Appends the missing
+  // bulk bytes to `unsent_bytes`.
+  void refuse_request(const BatchRefusal& refusal, ByteBuffer& unsent_bytes);
 
-  std::span<const PoolOperation> get_operations() const { return operations_; }
+  std::span<PoolOperation> get_operations() { return operations_; }
   // Both include the bulk data.
   size_t get_request_size() const { return request_size_; }
   size_t get_reply_size() const { return reply_size_; }

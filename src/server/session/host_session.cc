@@ -171,7 +171,11 @@ Result<bool> HostSession::execute_replicated_batch(ByteStream& stream) {
       TRY(context_.replica->execute_batch(run_id_, execution_->get_operations(), route_, [&] {
         return execution_->execute_operations(stream, bulk_output_).map([](bool) {});
       }));
-  execution_->finish_result(plan.position, plan.type);
+  if (plan.refusal) {
+    execution_->refuse_request(*plan.refusal, bulk_output_);
+  } else {
+    execution_->finish_result(plan.position, plan.type);
+  }
   required_sequence_ = plan.required_sequence;
   return true;
 }

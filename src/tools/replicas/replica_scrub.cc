@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
 #include <thread>
 
 #include "common/bits.h"
@@ -12,104 +13,123 @@ namespace {
 
 constexpr ReportOptions kReportOptions{.timeout = std::chrono::seconds(5)};
 constexpr int kMaxAttemptCount = 4;
-// For a wait during which no catch-up makes progress.
+// For a wait during which no election or repair makes progress.
 constexpr std::chrono::seconds kProgressTimeout{30};
 constexpr std::chrono::milliseconds kPollInterval{100};
+// The requests that are sent at once occupy one of the server's event loops for about 1 ms each.
+constexpr size_t kPipelineDepth = 8;
 
-Result<uint64_t> count_damaged_pages(const ReplicaReport& replica, const TokenKey& key) {
-  const auto& [address, status] = replica;
-  if (!status || (status->role != ReplicaRole::kPrimary && status->role != ReplicaRole::kBackup))
-    return 0;
-  ControlClient client(address, key, kReportOptions.timeout);
-  uint64_t page_count = 0;
-  for (uint64_t index = 0; index < divide_up(status->identity.file_size, kScrubSegmentSize);
-       ++index) {
-    const Result<Frame> reply = client.exchange_frames(make_frame(FrameType::kScrubRequest, index));
-    if (!reply) {
-      return make_error(reply.error().code, "cannot verify the file of {}: {}", address,
-                        describe_error(reply.error()));
-    }
-    page_count += TRY(decode_message<uint64_t>(FrameType::kScrubReply, *reply));
+// The segments of one running replica that may have damaged pages.
+class ReplicaScrub {
+ public:
+  ReplicaScrub(const ReplicaReport& replica, const TokenKey& key)
+      : address_(replica.address), client_(replica.address, key, kReportOptions.timeout) {
+    const auto& status = replica.status;
+    if (status && (status->role == ReplicaRole::kPrimary || status->role == ReplicaRole::kBackup))
+      segments_.resize(divide_up(status->identity.file_size, kScrubSegmentSize));
+    std::iota(segments_.begin(), segments_.end(), 0);
   }
-  return page_count;
-}
 
-struct DamagedPageCounts {
-  uint64_t total = 0;
-  uint64_t in_backup = 0;
+  // Returns the totals. Later calls skip the segments that were intact.
+  Result<ScrubReply> scrub_segments(ScrubMode mode) {
+    return exchange_requests(mode).map_error([this](const Error& error) {
+      return make_error(error.code, "cannot verify the file of {}: {}", address_,
+                        describe_error(error))
+          .value();
+    });
+  }
+
+  // Returns the totals from when no repair was pending.
+  Result<ScrubReply> wait_for_repairs() {
+    auto deadline = std::chrono::steady_clock::now();
+    for (uint64_t min_count = UINT64_MAX;; std::this_thread::sleep_for(kPollInterval)) {
+      const ScrubReply totals = TRY(scrub_segments(ScrubMode::kRepair));
+      if (totals.pending_page_count == 0) return totals;
+      const auto now = std::chrono::steady_clock::now();
+      if (totals.pending_page_count < min_count) deadline = now + kProgressTimeout;
+      min_count = std::min(min_count, totals.pending_page_count);
+      if (now < deadline) continue;
+      return make_error(ETIMEDOUT,
+                        "{} has repaired no page for {} s; `poolfs status` shows its role",
+                        address_, kProgressTimeout.count());
+    }
+  }
+
+ private:
+  Result<ScrubReply> exchange_requests(ScrubMode mode) {
+    ScrubReply totals;
+    std::vector<uint64_t> damaged_segments;
+    for (size_t position = 0; position < segments_.size(); ++position) {
+      const bool starts_group = position % kPipelineDepth == 0;
+      ByteBuffer requests;
+      for (size_t next = position;
+           starts_group && next < std::min(position + kPipelineDepth, segments_.size()); ++next) {
+        append_to_buffer(requests,
+                         make_frame(FrameType::kScrubRequest, ScrubRequest{segments_[next], mode}));
+      }
+      const Frame frame =
+          TRY(starts_group ? client_.exchange_frames(requests) : client_.receive_next_reply());
+      const auto reply = TRY(decode_message<ScrubReply>(FrameType::kScrubReply, frame));
+      totals.damaged_page_count += reply.damaged_page_count;
+      totals.pending_page_count += reply.pending_page_count;
+      totals.accepted_page_count += reply.accepted_page_count;
+      if (reply.damaged_page_count != 0) damaged_segments.push_back(segments_[position]);
+    }
+    segments_ = std::move(damaged_segments);
+    return totals;
+  }
+
+  std::string address_;
+  ControlClient client_;
+  std::vector<uint64_t> segments_;
 };
 
-Result<DamagedPageCounts> count_damaged_pages(const MemberReport& member, const TokenKey& key) {
-  DamagedPageCounts counts;
-  for (const ReplicaReport& replica : member.replicas) {
-    const uint64_t page_count = TRY(count_damaged_pages(replica, key));
-    counts.total += page_count;
-    if (replica.status && &*replica.status == member.find_backup()) counts.in_backup = page_count;
-  }
-  return counts;
-}
-
-Result<MemberReport> wait_for_copies(const PoolUrl& url, size_t member_index, const TokenKey& key,
-                                     uint32_t copy_count) {
-  auto deadline = std::chrono::steady_clock::now() + kProgressTimeout;
-  uint64_t synchronized_bytes = 0;
+Result<MemberReport> wait_for_primary(const PoolUrl& url, size_t member_index,
+                                      const TokenKey& key) {
+  const auto is_unreplicated = [](const ReplicaReport& replica) {
+    return replica.status && replica.status->role == ReplicaRole::kUnreplicated;
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kProgressTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
     MemberReport member = fetch_member_report(url.members[member_index], key, kReportOptions);
-    // With --machines, a handover follows the catch-up of a former primary.
-    const ReplicaStatus* backup = member.find_backup();
-    const bool awaits_handover =
-        backup != nullptr && backup->handover_reason == HandoverReason::kMove;
-    if (member.get_copy_count() >= copy_count && (copy_count == 1 || !awaits_handover))
+    if (member.find_primary() != nullptr || std::ranges::any_of(member.replicas, is_unreplicated))
       return member;
-    for (const auto& [address, status] : member.replicas) {
-      if (status && status->role == ReplicaRole::kUnreplicated) return member;
-      if (status && status->role == ReplicaRole::kJoining &&
-          status->synchronized_bytes > synchronized_bytes) {
-        synchronized_bytes = status->synchronized_bytes;
-        deadline = std::chrono::steady_clock::now() + kProgressTimeout;
-      }
-    }
     std::this_thread::sleep_for(kPollInterval);
   }
   return make_error(ETIMEDOUT,
-                    "member {} has had no {} for {} s; `poolfs status` shows each replica",
-                    member_index, copy_count == 1 ? "primary" : "backup", kProgressTimeout.count());
-}
-
-// An intact backup takes over, because a catch-up would make its file incomplete, and would
-// overwrite its copy of each damaged page that a host changes meanwhile.
-Result<void> request_rejoin(const MemberReport& member, size_t member_index, bool is_backup_intact,
-                            const TokenKey& key) {
-  const ReplicaStatus* backup = member.find_backup();
-  const ReplicaStatus* target =
-      backup != nullptr && is_backup_intact ? member.find_primary() : backup;
-  for (const auto& [address, status] : member.replicas) {
-    if (!status || &*status != target) continue;
-    ControlClient client(address, key, kReportOptions.timeout);
-    const Frame reply =
-        TRY(client.exchange_frames(make_frame(FrameType::kRejoinRequest, status->state_id)));
-    if (TRY(decode_status(reply)).role == ReplicaRole::kUnassigned) return {};
-    return make_error(EAGAIN,
-                      "member {} has damaged pages, but {} cannot give up its role; repeat this "
-                      "when `poolfs status` shows no warning for that member",
-                      member_index, address);
-  }
-  return make_error(EAGAIN,
-                    "member {} has damaged pages, and no running backup to repair them from; start "
-                    "its second server, and repeat this after the catch-up",
-                    member_index);
+                    "member {} has had no primary for {} s; `poolfs status` shows each replica",
+                    member_index, kProgressTimeout.count());
 }
 
 // Returns a description of the change, or "".
 Result<std::string> repair_member(const PoolUrl& url, size_t index, const TokenKey& key) {
-  const MemberReport member = TRY(wait_for_copies(url, index, key, 1));
-  const auto [page_count, backup_page_count] = TRY(count_damaged_pages(member, key));
+  const MemberReport member = TRY(wait_for_primary(url, index, key));
+  std::vector<ReplicaScrub> scrubs;
+  uint64_t page_count = 0;
+  for (const ReplicaReport& replica : member.replicas) {
+    page_count += TRY(scrubs.emplace_back(replica, key).scrub_segments(ScrubMode::kRepair))
+                      .damaged_page_count;
+  }
   if (page_count == 0) return "";
-  TRY(request_rejoin(member, index, backup_page_count == 0, key));
-  const uint64_t remaining_count =
-      TRY(count_damaged_pages(TRY(wait_for_copies(url, index, key, 2)), key)).total;
-  return fmt::format("repaired {} of {} damaged pages of member {} from its other copy",
-                     page_count - std::min(remaining_count, page_count), page_count, index);
+  uint64_t remaining_count = 0;
+  for (ReplicaScrub& scrub : scrubs)
+    remaining_count += TRY(scrub.wait_for_repairs()).damaged_page_count;
+  std::string change =
+      fmt::format("repaired {} of {} damaged pages of member {} from its other copy",
+                  page_count - std::min(remaining_count, page_count), page_count, index);
+  if (remaining_count == 0) return change;
+  if (member.find_backup() == nullptr) {
+    return make_error(EAGAIN,
+                      "member {} has damaged pages, and no running backup to repair them from; "
+                      "start its second server, and repeat this after the catch-up",
+                      index);
+  }
+  uint64_t accepted_count = 0;
+  for (ReplicaScrub& scrub : scrubs)
+    accepted_count += TRY(scrub.scrub_segments(ScrubMode::kAccept)).accepted_page_count;
+  if (accepted_count == 0) return change;
+  return fmt::format("{}, and left {} pages of files to their own checksums", change,
+                     accepted_count);
 }
 
 }  // namespace
@@ -119,9 +139,9 @@ Result<std::vector<std::string>> scrub_replicas(const PoolUrl& url, const TokenK
   for (const MemberReport& member : fetch_member_reports(url, key, kReportOptions)) {
     for (const ReplicaReport& replica : member.replicas) {
       // A server that fails meanwhile is skipped, like one that was not running.
-      const Result<uint64_t> result = count_damaged_pages(replica, key);
+      const auto result = ReplicaScrub(replica, key).scrub_segments(ScrubMode::kCount);
       if (!result) spdlog::warn("{}", describe_error(result.error()));
-      const uint64_t page_count = result.value_or(0);
+      const uint64_t page_count = result.value_or(ScrubReply()).damaged_page_count;
       if (page_count == 0) continue;
       errors.push_back(fmt::format("member {}: {} pages of its {} {} have a wrong checksum",
                                    replica.status->identity.member_index, page_count,

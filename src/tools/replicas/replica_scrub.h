@@ -8,8 +8,9 @@ namespace poolfs {
 // Returns an error message for each running primary or backup that has damaged pages.
 Result<std::vector<std::string>> scrub_replicas(const PoolUrl& url, const TokenKey& key);
 
-// Has the backup of each member with damaged pages catch up again, which repairs each copy from the
-// other. Returns a description of each change. Fails if such a member has no backup.
+// Has each copy of a member repair its damaged pages from the other. A page that is damaged in both
+// is accepted if hosts verify all of its bytes. Returns a description of each change. Fails if a
+// member without a backup has a damaged page.
 Result<std::vector<std::string>> repair_replicas(const PoolUrl& url, const TokenKey& key);
 
 }  // namespace poolfs

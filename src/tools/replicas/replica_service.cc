@@ -82,9 +82,8 @@ Result<void> ReplicaService::restart_server() {
       .name = options_.path.string(),
       .options = {.own_address = own_address, .peer_address = options_.peer_address},
       .file = stored.file,
-      .mark_file_replicated = [pool = stored.pool] {
-        return set_replication_feature(*pool, true);
-      }};
+      .mark_file_replicated = [pool = stored.pool] { return set_replication_feature(*pool, true); },
+      .has_had_sums_file = stored.has_had_sums_file};
   configuration.options.prefers_primary_role = options_.prefers_primary_role;
   configuration.options.file_index = options_.file_index;
   configuration.options.timeout_tick_count =
@@ -212,6 +211,13 @@ void ReplicaService::report_wait(const ReplicaStatus& status, std::span<const Pe
   }
   if (now < report_time_ || status.record.state == FileState::kAbsent) return;
   report_time_ = now + 6 * kWarningPeriod;
+  const auto is_restored = [](const Peer& peer) { return peer.status->is_restored != 0; };
+  if (status.is_restored != 0 && std::ranges::any_of(peers, is_restored)) {
+    return spdlog::warn(
+        "{}: this file and its peer's were restored, moved or changed since their servers stopped, "
+        "and may lack confirmed changes; `poolfs promote --force` serves them",
+        options_.path.string());
+  }
   spdlog::warn(
       "{}: cannot prove that its file is the latest, and waits for {}; if that copy is lost, see "
       "`poolfs promote --help`",

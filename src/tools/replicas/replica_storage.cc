@@ -20,6 +20,23 @@ Result<PoolOffset> get_trailer_offset(const Superblock& superblock) {
                                  : TRY(superblock.compute_layout()).get_end();
 }
 
+// The records, the block checksums and the data blocks. See format/checksums.h.
+Result<std::vector<Region>> list_host_verified_regions(const Superblock& superblock) {
+  const Layout layout = TRY(superblock.compute_layout());
+  if (!layout.has_checksums()) return std::vector<Region>();
+  const MemberLabel& label = superblock.label;
+  const Region stripes =
+      superblock.is_striped() ? label.geometry.get_member_stripes(label.member_index) : Region();
+  if (label.member_index != 0) return std::vector{stripes};
+  const auto make_region = [](PoolOffset start, PoolOffset end) {
+    return Region{start, to_integer(end) - to_integer(start)};
+  };
+  const PoolOffset end = superblock.is_striped() ? stripes.offset + stripes.size
+                                                 : PoolOffset{superblock.get_file_size()};
+  return std::vector{make_region(layout.get_unit(Heap::kRecord, 0), layout.get_metadata().offset),
+                     make_region(layout.get_block_checksum(0), end)};
+}
+
 // Returns null if there is no file, or it has no bytes.
 Result<std::shared_ptr<MappedPool>> map_existing_file(const std::filesystem::path& path) {
   std::error_code error;
@@ -116,7 +133,9 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
     return replica;
   }
   replica.pool = pool;
+  replica.has_had_sums_file = (superblock.features & kPageSumsFeature) != 0;
   replica.file.memory = pool->get_memory();
+  replica.file.host_verified_regions = TRY(list_host_verified_regions(superblock));
   const PoolOffset trailer_offset = TRY(get_trailer_offset(superblock));
   // No member has a high-water mark for itself.
   replica.file.checksum_address = get_high_water_mark_address(superblock.label.member_index);

@@ -10,6 +10,7 @@ namespace poolfs {
 struct StoredReplica {
   std::shared_ptr<MappedPool> pool{};  // Null if the file is absent or damaged.
   ReplicaFile file{};
+  bool has_had_sums_file = false;
 };
 
 MemberIdentity make_member_identity(const Superblock& superblock, uint64_t file_size);

@@ -256,8 +256,10 @@ Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> b
   if (result || (is_remote() && (result.error().code == EFAULT || result.error().code == E2BIG))) {
     return result;
   }
-  const Result<void> reconnection = is_broken(result) ? ensure_connected(nullptr, needs_data)
-                                                      : tl::make_unexpected(result.error());
+  // A replica refuses a request as a whole, but the requests to other members may still run.
+  const Result<void> reconnection = is_broken(result) || is_corruption(result)
+                                        ? ensure_connected(nullptr, needs_data)
+                                        : tl::make_unexpected(result.error());
   if (reconnection) return result;
   if (is_remote()) abandon_connection(needs_data);
   const bool is_unreachable = reconnection.error().code == ETIMEDOUT;

@@ -70,10 +70,10 @@ def find_data_bitmap(memory, masks):
     return offsets[0]
 
 
-def wait_for_catch_up(ring, log_name):
+def wait_for_repair(ring, log_name):
     deadline = time.monotonic() + 30
     while time.monotonic() < deadline:
-        if re.search("(?s)found damage.*has caught up", ring.read_log(log_name, 1000)):
+        if re.search("(?s)found damage.*has repaired", ring.read_log(log_name, 1000)):
             return True
         time.sleep(0.05)
     return False
@@ -94,7 +94,7 @@ def test(ring, is_control):
             (value,) = struct.unpack_from("<I", memory, offset)
             struct.pack_into("<I", memory, offset, value & ~(mask & -mask))
     append_until_full(ring.mount_pool() + "/new")
-    has_caught_up = wait_for_catch_up(ring, f"server{int(is_control)}")
+    has_repaired = wait_for_repair(ring, f"server{int(is_control)}")
     assert ring.wait_for_redundancy(30)
     result = ring.run_command("fsck", "--repair", ring.url)
     print(
@@ -116,8 +116,8 @@ def test(ring, is_control):
         return f"the existing file has the bytes of another file at offset {offset}, with no error"
     if result.returncode == 1:
         return "both copies are damaged, and `fsck --repair` cannot repair them"
-    if not has_caught_up:
-        return "the damaged replica did not report the damage and catch up within 30 s"
+    if not has_repaired:
+        return "the damaged replica did not report the damage and repair it within 30 s"
 
 
 run_test(test, server_options=("--failover-timeout", "5s"))

@@ -36,6 +36,10 @@ class HistoryChecker {
   Call begin_call(const SessionGroup& group, size_t register_index, std::optional<Word> expected);
   // `observed` is the head before the call, and `position` that of its reply in the batch history.
   Result<void> complete_call(const Call& call, const Word& observed, uint64_t position);
+  // The call has had no effect.
+  void refuse_call(const Call& call) {
+    writes_[call.desired.tag].has_failed = call.desired.value != 0;
+  }
   void complete_revocation(const SessionGroup& group) { revoked_groups_.insert(group); }
 
  private:

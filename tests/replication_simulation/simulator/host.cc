@@ -151,6 +151,15 @@ Result<void> Host::handle_server_hello(const Frame& frame) {
 }
 
 Result<void> Host::handle_result(const Frame& frame) {
+  if (frame.type == FrameType::kBatchRefusal) {
+    const bool is_final = TRY(decode_message<BatchRefusal>(frame.type, frame)).is_final != 0;
+    network_.count_event(is_final ? "batch is refused for good" : "batch is refused for a repair");
+    workload_.checker.refuse_call(call_);
+    backup_socket_.reset();
+    locator_.record_progress();
+    schedule_call(false);
+    return {};
+  }
   result_position_ = TRY(batch_->decode_result(frame));
   if (frame.type == FrameType::kBatchResult) {
     result_description_ = "result is confirmed by the primary";

@@ -82,6 +82,10 @@ void ServerMachine::start_server(std::shared_ptr<ServerProcess> shared_state) {
       .mark_file_replicated = [] { return Result<void>(); }};
   configuration.options.process_id = process_->context.process->arbiter.get_run_id();
   if (!file_.empty()) {
+    sums_file_.resize(ContentChecksum::compute_storage_size(
+        options_.file_size,
+        std::min(ContentChecksum::kDefaultPageSize, options_.replica.chunk_size)));
+    configuration.file.checksum_storage = sums_file_;
     configuration.file.checksum_address = kChecksumAddress;
     configuration.file.checksummed_region = {
         kChecksumAddress, options_.file_size - to_integer(kChecksumAddress) - sizeof(Word)};
@@ -149,6 +153,17 @@ void ServerMachine::overwrite_file() {
   std::ranges::fill(file_, Word{});
   is_file_damaged_ = true;
   process_->get_driver().run_step(&Replica::discard_file);
+}
+
+void ServerMachine::flip_bit(PoolOffset offset, unsigned bit_index) {
+  network_.write_trace(node_.name, fmt::format("fault: flipped bit at {}", to_integer(offset)));
+  get_memory().get_bytes({offset, 1})[0] ^= std::byte{1} << bit_index;
+}
+
+Result<ScrubReply> ServerMachine::scrub_file(ScrubMode mode) {
+  const ByteBuffer request = make_frame(FrameType::kScrubRequest, ScrubRequest{0, mode});
+  const ByteBuffer reply = TRY(handle_request(parse_frame(request)));
+  return decode_message<ScrubReply>(FrameType::kScrubReply, parse_frame(reply));
 }
 
 Result<FileContent> ServerMachine::copy_shared_content() const {

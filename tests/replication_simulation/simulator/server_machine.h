@@ -55,6 +55,10 @@ class ServerMachine {
   void replace_file(FileContent content, bool is_damaged = false);
   // Overwrites the file, which the dirty flag of a running process detects.
   void overwrite_file();
+  // No process notices this by itself.
+  void flip_bit(PoolOffset offset, unsigned bit_index);
+  // Like `poolfs fsck`, for a running replica.
+  Result<ScrubReply> scrub_file(ScrubMode mode);
 
   // A control connection skips the handshake, and has the ID `control_id`. 0 selects a host
   // session.
@@ -80,6 +84,7 @@ class ServerMachine {
   const MachineOptions options_;
   Node node_;
   FileContent file_;
+  std::vector<uint64_t> sums_file_;
   bool is_file_damaged_ = false;
   const Word local_word_;               // The content of the file's dirty flag and trailer.
   Duration remaining_allocation_time_;  // Of the first file of a machine with a new address.

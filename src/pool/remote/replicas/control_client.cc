@@ -23,6 +23,11 @@ Result<Frame> ControlClient::exchange_frames(std::span<const std::byte> request,
   iovec buffer{const_cast<std::byte*>(request.data()), request.size()};
   // After a failure, the reception fails too, but first reads what arrived during a pause.
   std::ignore = socket_->send_buffers({&buffer, 1}, stop_token);
+  return receive_next_reply(stop_token);
+}
+
+Result<Frame> ControlClient::receive_next_reply(const std::stop_token& stop_token) {
+  if (!socket_) return make_error(ENOTCONN);
   Result<Frame> reply = receive_reply(*socket_, stop_token);
   if (!reply) socket_.reset();
   return reply;

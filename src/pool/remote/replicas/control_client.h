@@ -24,6 +24,8 @@ class ControlClient {
   // The reply is valid until the next call.
   Result<Frame> exchange_frames(std::span<const std::byte> request,
                                 const std::stop_token& stop_token = {});
+  // For the further replies to a `request` of several frames.
+  Result<Frame> receive_next_reply(const std::stop_token& stop_token = {});
   Result<ReplicaStatus> fetch_status(const StatusRequest& request = {},
                                      const std::stop_token& stop_token = {});
   // Of the latest connection.

@@ -1,0 +1,1 @@
+../operations/records_harness.py

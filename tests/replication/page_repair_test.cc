@@ -1,0 +1,132 @@
+// What hosts and operators see of damaged pages, and the sums file.
+#include "common/bits.h"
+#include "format/superblock.h"
+#include "pair_fixture.h"
+#include "pool/mapped/mapped_pool.h"
+#include "pool/protocol/batch_codec.h"
+
+namespace poolfs::test {
+namespace {
+
+constexpr uint64_t kPageSize = ContentChecksum::kDefaultPageSize;
+
+class DamagedPageTest : public PairFixture {
+ protected:
+  void SetUp() override {
+    PairFixture::SetUp();
+    start_pair();
+    REQUIRE(join_pool(url_).write_file("saved", "content"));
+    Superblock superblock;
+    REQUIRE(MappedPool::open_path(first_.path))
+        ->get_memory()
+        .try_read({}, get_writable_bytes(superblock));
+    // No host uses the descriptors of the last workers.
+    const uint64_t end = to_integer(REQUIRE(superblock.compute_layout()).get_global_word(0));
+    word_address_ = PoolOffset{(end / kPageSize - 1) * kPageSize};
+    pool_ = REQUIRE(open_pool(url_, {}));
+    connection_ = pool_->create_connection(0);
+  }
+
+  static void flip_bit(const Machine& machine, PoolOffset offset) {
+    REQUIRE(MappedPool::open_path(machine.path))->get_mapped_bytes()[to_integer(offset)] ^=
+        std::byte{1};
+  }
+
+  Result<size_t> execute_batch(std::span<PoolOperation> batch) {
+    TRY(connection_->reconnect({}));
+    return connection_->execute(batch, {});
+  }
+
+  Result<Word> load_word(PoolOffset address) {
+    Word word;
+    auto load = PoolOperation::make_load(address, {&word, 1});
+    TRY(execute_batch({&load, 1}));
+    return word;
+  }
+
+  PoolOffset word_address_{};  // Starts a page of zeros without checksums of hosts.
+  std::shared_ptr<Pool> pool_;
+  std::unique_ptr<PoolConnection> connection_;
+};
+
+TEST_F(DamagedPageTest, BatchWithBulkDataWaitsForTheRepair) {
+  for (const bool can_write : {false, true}) {
+    flip_bit(first_, word_address_);
+    std::vector<std::byte> bytes(kMinBulkSize);
+    std::vector batch = {PoolOperation::make_read({}, bytes),
+                         can_write ? PoolOperation::make_cas(word_address_, {}, {}, true)
+                                   : PoolOperation::make_compare(word_address_, {})};
+    EXPECT_EQ(REQUIRE(execute_batch(batch)), batch.size());
+    EXPECT_EQ(std::memcmp(bytes.data(), kMagic.data(), kMagic.size()), 0);
+  }
+  EXPECT_EQ(fetch_status(first_).failover_count + fetch_status(second_).failover_count, 0);
+}
+
+TEST_F(DamagedPageTest, WritingBatchSkipsADependentLoadOfADamagedPage) {
+  const PoolOffset source_address{to_integer(word_address_) - kPageSize};
+  const Dependency dependency{.min_length = sizeof(Word), .source_distance = 1};
+  for (const bool is_damaged : {false, true}) {
+    if (is_damaged) flip_bit(first_, word_address_);
+    std::array<Word, 2> words;
+    std::array batch = {
+        PoolOperation::make_store(source_address, {}),
+        PoolOperation::make_load(source_address, std::span(words).first(1)),
+        PoolOperation::make_dependent(PoolOperation::Kind::kDependentLoad, word_address_,
+                                      get_writable_bytes(words[1]), dependency)};
+    REQUIRE(execute_batch(batch));
+    EXPECT_EQ(batch.back().get_resolved_range().size, is_damaged ? 0 : sizeof(Word));
+  }
+}
+
+TEST_F(DamagedPageTest, LostPageOfWordsFailsOnlyItsOwnBatches) {
+  for (const Machine* machine : {&first_, &second_}) flip_bit(*machine, word_address_);
+  const Result<Word> word = load_word(word_address_);
+  ASSERT_TRUE(is_corruption(word));
+  EXPECT_THAT(word.error().message, HasSubstr("no running replica has an intact copy"));
+  EXPECT_EQ(REQUIRE(join_pool(url_).read_file("saved")), "content");
+
+  const ProcessResult repair = run_poolfs({"fsck", "--repair", url_});
+  EXPECT_EQ(repair.exit_status, 1);
+  EXPECT_THAT(repair.standard_output, HasSubstr("repaired 0 of 2 damaged pages"));
+  EXPECT_THAT(run_poolfs({"status", url_}).standard_output, HasSubstr("1 damaged pages"));
+  EXPECT_TRUE(is_corruption(load_word(word_address_)));
+}
+
+TEST_F(DamagedPageTest, SumsOfAKilledServerLocateDamage) {
+  second_.server.stop_process(SIGKILL);
+  REQUIRE(join_pool(url_).write_file("later", "content"));
+  first_.server.stop_process(SIGKILL);
+  flip_bit(first_, word_address_);
+  start_machine(first_);
+  start_machine(second_);
+  run_poolfs_checked({"promote", url_, "--force"});
+  wait_for_redundancy(url_);
+  EXPECT_EQ(REQUIRE(load_word(word_address_)), Word{});
+  EXPECT_EQ(REQUIRE(join_pool(url_).read_file("later")), "content");
+}
+
+TEST_F(DamagedPageTest, RestoredFilesWaitForTheOperatorAcrossRestarts) {
+  const auto restart_pair = [this](int signal_number, const char* script) {
+    for (Machine* machine : {&second_, &first_}) machine->server.stop_process(signal_number);
+    for (Machine* machine : {&first_, &second_}) {
+      run_shell_checked(script, {machine->path});
+      start_machine(*machine);
+    }
+  };
+  restart_pair(SIGTERM, "cp -a $1 $1.old");
+  wait_for_redundancy(url_);
+  restart_pair(SIGTERM, "cp -a $1.old $1");
+  for (const int signal_number : {SIGKILL, SIGTERM}) {
+    EXPECT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
+    restart_pair(signal_number, "true");
+  }
+  first_.server.wait_for_message("were restored");
+  run_poolfs_checked({"promote", url_, "--force"});
+  wait_for_redundancy(url_);
+  restart_pair(SIGKILL, "true");
+  wait_for_redundancy(url_);
+  EXPECT_EQ(REQUIRE(join_pool(url_).read_file("saved")), "content");
+}
+
+}  // namespace
+}  // namespace poolfs::test
