@@ -23,7 +23,7 @@ fi
 thread_sanitizer_tests+=(-E
   '^DaemonMemoryTest|(BrokenCommit|BrokenDependentRead|MemberFault|Starvation|TimedOutCommit)Test')
 sanitizer_labels='damage|direct|fuse|go_cache|http|image|library|preload|remote|replication'
-sanitizer_labels+='|replication_simulation|simulation'
+simulator_labels='replication_simulation|simulation'
 
 configure_release() {
   scripts/install-packages build test demo lint guest
@@ -31,9 +31,10 @@ configure_release() {
 }
 
 build_with_address_sanitizer() {
+  local labels="$sanitizer_labels|$simulator_labels"
   cmake --preset sanitizers --log-level=WARNING -DBUILD_TESTING=ON
   # shellcheck disable=SC2086 # One word for each target.
-  cmake --build build/sanitizers --target ${sanitizer_labels//|/_test }_test
+  cmake --build build/sanitizers --target ${labels//|/_test }_test
 }
 
 fetch_guests() {
@@ -82,6 +83,9 @@ print_stage_tests() {
   case $1 in
     uring) copy_ctest_tests uring release release/poolfs -R '[/_]uring' ;;
     asan) copy_ctest_tests asan sanitizers sanitizers/poolfs -L "^($sanitizer_labels)\$" ;;
+    asan-simulation)
+      copy_ctest_tests asan sanitizers sanitizers/poolfs -L "^($simulator_labels)\$"
+      ;;
     # The release build's tests drive the instrumented daemon and server.
     tsan) copy_ctest_tests tsan release thread-sanitizer/poolfs "${thread_sanitizer_tests[@]}" ;;
     conda)
@@ -99,12 +103,12 @@ print_stage_tests() {
   esac
 }
 
-# run_combined_tests STAGE...: one CTest process runs the tests of all these stages. So they reserve
+# run_stage_tests NAME STAGE...: one CTest process runs the tests of all these stages. So they reserve
 # cores from one pool, a serial test excludes all others, and only one run has a tail of idle cores.
-run_combined_tests() {
-  local stage directory=build/combined
+run_stage_tests() {
+  local stage directory=build/ci/$1
   mkdir -p "$directory"
-  for stage in "$@"; do print_stage_tests "$stage"; done >"$directory/CTestTestfile.cmake"
+  for stage in "${@:2}"; do print_stage_tests "$stage"; done >"$directory/CTestTestfile.cmake"
   run_longest_first "$directory" \
     ctest --test-dir "$directory" --parallel "${JOBS:-$core_count}" --output-on-failure \
     --no-tests=error

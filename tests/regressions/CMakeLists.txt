@@ -2,9 +2,15 @@
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.py)
 list(FILTER scripts EXCLUDE REGEX "_harness\\.py$|[/_]go_")
 list(TRANSFORM scripts REPLACE "\\.py$" "" OUTPUT_VARIABLE names)
+file(STRINGS two_cores.txt two_core_names REGEX "^[^#]")
 foreach(name IN LISTS names)
+  set(core_count 1)
+  if(name IN_LIST two_core_names)
+    set(core_count 2)
+  endif()
   poolfs_add_script_test(regressions/${name} TIMEOUT 320
-                         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:poolfs_cli> ${name})
+                         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:poolfs_cli> ${name}
+                         PROPERTIES PROCESSORS ${core_count})
 endforeach()
 
 foreach(name check-runner check-known-issues)
