@@ -2,6 +2,7 @@
 #include "tools/go_cache/session.h"
 
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <nlohmann/json.hpp>
 #include <sstream>
@@ -160,6 +161,49 @@ TEST_F(GoCacheTest, OutageLeavesALocalCacheDespiteThePrefixForMisses) {
   url_ = url;
   restart_server();
   EXPECT_TRUE(wait_until([&] { return send_request("GET " + object_path_).status == 200; }));
+}
+
+// The server answers the PUT with `status`, and then the GET with two interim responses and a hit.
+TEST_F(GoCacheTest, FailedPutAndInterimResponsesDoNotPreventAHit) {
+  run_session("writer", format_put());
+  const std::string object = send_request("GET " + object_path_).body;
+  const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path() / "writer"));
+  const go_cache::Entry entry = local_store->find_entry({0}).value();
+  for (const int status : {400, 409, 429, 502, 503}) {
+    SocketAddress address = REQUIRE(resolve_address("127.0.0.1:0")).front();
+    const FileDescriptor listener = REQUIRE(open_listener(address));
+    url_ = "http://" + address.format_text();
+    const std::jthread server([&] {
+      pollfd event{.fd = listener.get(), .events = POLLIN, .revents = 0};
+      poll(&event, 1, 60'000);
+      const FileDescriptor socket(accept(listener.get(), nullptr, nullptr));
+      for (const std::string& response :
+           {fmt::format("HTTP/1.1 {} Error\r\nContent-Length: 0\r\n\r\n", status),
+            fmt::format("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\n\r\n"
+                        "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}",
+                        object.size(), object)}) {
+        // Each request is sent in one segment.
+        std::array<char, 4096> request{};
+        if (recv(socket.get(), request.data(), request.size(), 0) <= 0) return;
+        send(socket.get(), response.data(), response.size(), MSG_NOSIGNAL);
+      }
+    });
+    go_cache::RemoteStore remote_store(get_cache_url(), options_, *local_store);
+    const go_cache::Digest action_id{static_cast<uint8_t>(status)};
+    remote_store.upload_entry(action_id, entry);
+    EXPECT_EQ(local_store->find_entry(action_id, go_cache::EntryKind::kRefused).has_value(),
+              status < 429)
+        << status;
+    EXPECT_EQ(remote_store.download_entry(action_id), entry) << status;
+  }
+}
+
+TEST_F(GoCacheTest, CommandUsesGoCacheDirectoryWithoutAWritableHome) {
+  const std::string output = run_shell_checked(
+      R"(env -u XDG_CACHE_HOME HOME=/dev/null GOCACHE="$3" "$1" go-cache "$2" <<<"$4")",
+      {get_poolfs_binary(), url_ + "/cache/go", local_.get_path(), format_put()});
+  EXPECT_THAT(output, HasSubstr(R"("DiskPath":")" + local_.get_path().native()));
+  EXPECT_EQ(get_output("reader"), "hello");
 }
 
 TEST_F(GoCacheTest, IncompleteBodyIsNotStored) {

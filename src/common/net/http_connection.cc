@@ -24,7 +24,8 @@ tl::unexpected<Error> make_socket_error(std::string_view call_name) {
 
 int convert_status(unsigned status) {
   if (status == 401 || status == 403) return EACCES;
-  return status == 413 || status == 507 ? ENOSPC : EIO;
+  if (status == 413 || status == 507) return ENOSPC;
+  return status / 100 == 4 && status != 408 && status != 429 ? EINVAL : EIO;
 }
 
 }  // namespace
@@ -68,7 +69,10 @@ Result<void> ClientConnection::send_request(std::string_view method, std::string
     Result<void> result = send_message(head, body_parts);
     // A server that refuses a body responds, and closes the connection without reading the rest.
     if (result || result.error().code != ETIMEDOUT) {
-      result = receive_response(method != "HEAD", on_body, response);
+      size_t input_size = 0;
+      do {
+        result = receive_response(method != "HEAD", on_body, response, input_size);
+      } while (result && response.status / 100 == 1);
     }
     if (!result) socket_.reset();
     return result;
@@ -133,22 +137,24 @@ Result<void> ClientConnection::send_message(std::string_view head,
 }
 
 Result<void> ClientConnection::receive_response(bool has_body, const BodyHandler& on_body,
-                                                Response& response) {
+                                                Response& response, size_t& input_size) {
   beast_http::response_parser<beast_http::buffer_body> parser;
   parser.eager(true);
   parser.skip(!has_body);
   parser.body_limit(UINT64_MAX);
   char* const input = buffer_.data();
   char* const body = input + kReceiveSize;
-  size_t input_size = 0;
-  while (!parser.is_done()) {
-    const ssize_t received_size =
-        TEMP_FAILURE_RETRY(recv(socket_.get(), input + input_size, kReceiveSize - input_size, 0));
-    if (received_size < 0) return make_socket_error("receive");
-    // A body without a length cannot be told from a truncated one, so it is an error too.
-    if (received_size == 0) return make_error(ECONNRESET, "the server closed the connection");
-    response.has_begun = true;
-    input_size += static_cast<size_t>(received_size);
+  // An interim response may have left the start of this one.
+  for (bool needs_input = input_size == 0; !parser.is_done(); needs_input = true) {
+    if (needs_input) {
+      const ssize_t received_size =
+          TEMP_FAILURE_RETRY(recv(socket_.get(), input + input_size, kReceiveSize - input_size, 0));
+      if (received_size < 0) return make_socket_error("receive");
+      // A body without a length cannot be told from a truncated one, so it is an error too.
+      if (received_size == 0) return make_error(ECONNRESET, "the server closed the connection");
+      response.has_begun = true;
+      input_size += static_cast<size_t>(received_size);
+    }
 
     parser.get().body().data = body;
     parser.get().body().size = kReceiveSize;
@@ -169,7 +175,7 @@ Result<void> ClientConnection::receive_response(bool has_body, const BodyHandler
       TRY(on_body(std::as_bytes(std::span(body, body_size))));
     }
   }
-  if (!parser.keep_alive() || input_size > 0) socket_.reset();
+  if (response.status / 100 != 1 && (!parser.keep_alive() || input_size > 0)) socket_.reset();
   return {};
 }
 

@@ -40,7 +40,8 @@ class ClientConnection {
 
   // Sends the concatenated `body_parts` to `path` below the URL, and passes the body of a 2xx
   // response to `on_body`. Fails with ENOENT for 404, EACCES for 401 and 403, ENOSPC for 413 and
-  // 507, EIO for any other status, and ENOTCONN if no complete response arrives.
+  // 507, EINVAL for another 4xx that a retry would get again, EIO for any other status, and
+  // ENOTCONN if no complete response arrives.
   Result<void> send_request(std::string_view method, std::string_view path,
                             std::initializer_list<Bytes> body_parts = {},
                             const BodyHandler& on_body = {});
@@ -54,7 +55,9 @@ class ClientConnection {
 
   Result<void> connect_socket();
   Result<void> send_message(std::string_view head, std::initializer_list<Bytes> body_parts);
-  Result<void> receive_response(bool has_body, const BodyHandler& on_body, Response& response);
+  // `input_size` counts the received bytes at the start of `buffer_` that are not parsed yet.
+  Result<void> receive_response(bool has_body, const BodyHandler& on_body, Response& response,
+                                size_t& input_size);
 
   Url url_;
   ClientOptions options_;

@@ -8,7 +8,9 @@ namespace {
 // A new connection is cheaper than receiving more bytes than this of an output that is pinned.
 constexpr uint64_t kMaxDiscardedSize = uint64_t{1} << 20;
 
-bool is_outage(const Error& error) { return error.code == ENOTCONN || error.code == EIO; }
+// A status concerns only its request: a damaged object gives 503 too, and a proxy may limit
+// uploads.
+bool is_outage(const Error& error) { return error.code == ENOTCONN; }
 
 // Few directories, because a host's first request in each takes further round trips.
 std::string get_object_path(const Digest& action_id) {
@@ -107,7 +109,7 @@ bool RemoteStore::upload_object(const std::string& path,
     result = make_error(EINVAL, "PUT {}/{}: status 404", url_.path, path);
   if (result.error().code == EACCES) is_writable_ = false;
   report_failure(result.error());
-  return is_outage(result.error());
+  return is_outage(result.error()) || result.error().code == EIO;
 }
 
 Result<void> RemoteStore::send_request(std::string_view method, const std::string& path,
@@ -121,8 +123,6 @@ Result<void> RemoteStore::send_request(std::string_view method, const std::strin
   }
   if (!connection) connection = std::make_unique<Connection>(url_, options_);
   Result<void> result = connection->send_request(method, path, body_parts, on_body);
-  // A damaged object gives 503 too, and a PUT must still replace it.
-  if (!result && result.error().code == EIO && method == "GET") result.error().code = EREMOTEIO;
   const std::scoped_lock lock(mutex_);
   idle_connections_.push_back(std::move(connection));
   return result;

@@ -12,8 +12,8 @@ namespace poolfs::go_cache {
 
 inline constexpr size_t kMaxSuccessorCount = 64;
 
-// No failure reaches the build: each kind is printed once. After an outage, or a request that timed
-// out, no further request is sent. Thread-safe.
+// No failure reaches the build: each kind is printed once. After a request without a
+// response, no further request is sent. Thread-safe.
 class RemoteStore {
  public:
   RemoteStore(http::Url url, http::ClientOptions options, LocalStore& local_store)
