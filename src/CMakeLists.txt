@@ -25,7 +25,7 @@ target_include_directories(poolfs_services SYSTEM PUBLIC ${PROTOZERO_INCLUDE_DIR
 target_link_libraries(poolfs_services PRIVATE Boost::headers PkgConfig::archive)
 
 add_executable(poolfs_cli ${command_sources})
-set_source_files_properties(daemon/mount_daemon.cc metrics/metrics_endpoint.cc
+set_source_files_properties(daemon/gateway_daemon.cc daemon/mount_daemon.cc metrics/metrics_endpoint.cc
   PROPERTIES COMPILE_DEFINITIONS POOLFS_VERSION="${PROJECT_VERSION}")
 target_compile_definitions(poolfs_cli PRIVATE POOLFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(poolfs_cli PRIVATE poolfs_services CLI11::CLI11)

@@ -49,6 +49,13 @@ std::jthread watch_termination_signals(std::function<void()> action) {
   });
 }
 
+std::jthread exit_on_termination_signal(const std::string& pool_location) {
+  return watch_termination_signals([pool_location] {
+    spdlog::error("a signal ended the wait to join {:?}", pool_location);
+    _exit(EXIT_FAILURE);
+  });
+}
+
 Result<FileDescriptor> open_termination_event(bool includes_retirement) {
   sigset_t signals = get_termination_signals();
   if (includes_retirement) sigaddset(&signals, kRetirementSignal);

@@ -1,4 +1,4 @@
-// The settings and signals of a process that serves a mount.
+// The settings and signals of a process that serves a mount or a gateway.
 #pragma once
 
 #include <csignal>
@@ -25,5 +25,7 @@ bool take_retirement_signal();
 // For waits that cannot poll a descriptor. The thread calls `action` within a second of a
 // termination signal, which stays pending.
 std::jthread watch_termination_signals(std::function<void()> action);
+// For the wait to join a pool: the thread ends the process after a termination signal.
+std::jthread exit_on_termination_signal(const std::string& pool_location);
 
 }  // namespace poolfs

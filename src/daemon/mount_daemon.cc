@@ -12,30 +12,11 @@ namespace {
 
 Result<std::vector<http::Listener>> open_http_listeners(const MountDaemonOptions& daemon_options,
                                                         const std::filesystem::path& mount_point) {
-  std::array all_options = {daemon_options.http_options, daemon_options.read_only_http_options};
-  all_options.back().is_read_only = true;
-  all_options.back().token_option = "--http-read-only-token-file";
-  // Both listeners together must leave hazard slots to the mount.
-  all_options.back().max_connection_count /= 2;
-  std::vector<http::Listener> listeners;
-  for (http::Options& options : all_options) {
-    if (options.listen_address.empty()) continue;
-    options.remote_user = daemon_options.http_options.remote_user;
-    options.mount_point = mount_point;
-    options.should_allow_other = daemon_options.mount_options.should_allow_other;
-    options.is_read_only |= daemon_options.mount_options.is_read_only;
-    listeners.push_back(TRY(http::Listener::open(std::move(options))));
-  }
-  if (listeners.empty() && !daemon_options.http_options.remote_user.empty()) {
-    return make_error(EINVAL, "--http-user requires --http-listen or --http-read-only-listen");
-  }
-  if (listeners.size() == 2 &&
-      listeners[0].access_control.admits_changes_from(listeners[1].access_control)) {
-    return make_error(EINVAL,
-                      "the clients of --http-read-only-listen could write through --http-listen; "
-                      "set --http-token-file to a token that they do not have");
-  }
-  return listeners;
+  http::Options options = daemon_options.http_options;
+  options.mount_point = mount_point;
+  options.should_allow_other = daemon_options.mount_options.should_allow_other;
+  options.is_read_only |= daemon_options.mount_options.is_read_only;
+  return http::open_listeners(options, daemon_options.read_only_http_options);
 }
 
 }  // namespace
@@ -86,10 +67,7 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   // After the listeners, since one that is opened read-only would stay so after `remount,rw`.
   if (predecessor) predecessor->add_restrictions(options_.mount_options);
   // Each step of the startup may wait for a memory server.
-  auto join_watcher = watch_termination_signals([&] {
-    spdlog::error("a signal ended the wait to join {:?}", pool_location);
-    _exit(EXIT_FAILURE);
-  });
+  auto join_watcher = exit_on_termination_signal(pool_location);
   const std::shared_ptr<Pool> pool = TRY(open_pool(pool_location, pool_options));
   file_system_ = TRY(FileSystem::join(pool, {.is_read_only = options_.mount_options.is_read_only,
                                              .caches_pinned_names = true,

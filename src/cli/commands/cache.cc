@@ -1,7 +1,9 @@
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include "cli/command.h"
 #include "common/os/file_descriptor.h"
+#include "common/text.h"
 #include "common/units.h"
 #include "frontend/mount_api/ioctl.h"
 #include "fs/eviction/budget.h"
@@ -11,6 +13,7 @@ namespace {
 
 struct CreateArguments {
   std::vector<std::string> paths;
+  PoolArguments pool;  // Without a location, `paths` are on a mount.
   CacheTreeOptions options;
   std::optional<double> max_fraction;  // Of the pool's data blocks, in place of `max_size`.
 };
@@ -51,19 +54,7 @@ Result<uint64_t> load_writable_pool_size(const std::string& path) {
   return TRY(fuse::get_space_usage(directory.get())).data_blocks.capacity * kBlockSize;
 }
 
-Result<void> create_cache_tree(const std::string& path, const CreateArguments& arguments) {
-  const auto pool_size = static_cast<double>(TRY(load_writable_pool_size(path)));
-  CacheTreeOptions options = arguments.options;
-  if (arguments.max_fraction) {
-    options.max_size = static_cast<uint64_t>(*arguments.max_fraction * pool_size);
-    TRY(check_budget(*options.max_size));
-  }
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error) return make_error(error.value(), "cannot create {:?}: {}", path, error.message());
-  options.label = std::filesystem::canonical(path, error);
-  const FileDescriptor directory = TRY(open_directory(path));
-  const Result<void> result = fuse::DirectoryControl(directory.get()).create_cache_tree(options);
+Result<void> explain_failure(const std::string& path, const Result<void>& result) {
   if (result) return {};
   if (result.error().code == EPERM) {
     return make_error(EPERM,
@@ -80,6 +71,64 @@ Result<void> create_cache_tree(const std::string& path, const CreateArguments& a
                     describe_error(result.error()));
 }
 
+// `pool_size` is the size of the pool's data blocks.
+Result<CacheTreeOptions> compute_tree_options(const CreateArguments& arguments,
+                                              uint64_t pool_size) {
+  CacheTreeOptions options = arguments.options;
+  if (arguments.max_fraction) {
+    options.max_size =
+        static_cast<uint64_t>(*arguments.max_fraction * static_cast<double>(pool_size));
+    TRY(check_budget(*options.max_size));
+  }
+  return options;
+}
+
+Result<void> create_tree_on_mount(const std::string& path, const CreateArguments& arguments) {
+  CacheTreeOptions options =
+      TRY(compute_tree_options(arguments, TRY(load_writable_pool_size(path))));
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  if (error) return make_error(error.value(), "cannot create {:?}: {}", path, error.message());
+  options.label = std::filesystem::canonical(path, error);
+  const FileDescriptor directory = TRY(open_directory(path));
+  const Result<void> result = fuse::DirectoryControl(directory.get()).create_cache_tree(options);
+  return explain_failure(path, result);
+}
+
+// Access to the pool is the superuser's, so only the owner of a new directory is this process's.
+Result<InodeNumber> make_pool_directories(FileSystem& file_system, std::string_view path) {
+  const mode_t mask = umask(0);
+  umask(mask);
+  InodeNumber directory = kRootInode;
+  for (auto name = take_name(path); !name.empty(); name = take_name(path)) {
+    auto child = file_system.make_directory({}, directory, name, ACCESSPERMS & ~mask);
+    if (child) {
+      TRY(file_system.set_attributes({}, child->inode, {.uid = geteuid(), .gid = getegid()}));
+    } else if (child.error().code == EEXIST) {
+      child = file_system.lookup({}, directory, name);
+    }
+    if (child && !S_ISDIR(child->mode)) return make_error(ENOTDIR);
+    directory = TRY(child).inode;
+  }
+  return directory;
+}
+
+Result<void> create_trees_in_pool(const CreateArguments& arguments) {
+  const auto file_system = TRY(FileSystem::join(TRY(open_pool_with_timeout(arguments.pool))));
+  const uint64_t pool_size =
+      TRY(file_system->get_space_usage({})).data_blocks.capacity * kBlockSize;
+  CacheTreeOptions options = TRY(compute_tree_options(arguments, pool_size));
+  for (const std::string& path : arguments.paths) {
+    if (path.empty()) return make_error(EINVAL, "DIR is empty; the root of the pool is /");
+    const auto directory = make_pool_directories(*file_system, path);
+    if (!directory)
+      return add_error_context(fmt::format("cannot create {:?}", path), directory.error());
+    options.label = (std::filesystem::path("/") / path).lexically_normal();
+    TRY(explain_failure(path, file_system->create_cache_tree({}, *directory, options)));
+  }
+  return {};
+}
+
 void define_cache(CLI::App& program) {
   const std::string example = "poolfs cache create /mnt/pool/ccache --max-size 300G";
   CLI::App& cache = add_command(program, "cache", "Manage cache trees", example);
@@ -93,8 +142,15 @@ void define_cache(CLI::App& program) {
       example);
   create
       .add_option("DIR", arguments->paths,
-                  "A directory on a poolfs mount. It is created if it is missing")
+                  "A directory on a poolfs mount, or with --pool a path from the root of the pool. "
+                  "It is created if it is missing")
       ->required();
+  CLI::Option* pool =
+      create
+          .add_option("--pool", arguments->pool.location,
+                      "Join this pool file, DAX device or tcp:// URL in place of using a mount")
+          ->type_name("POOL");
+  add_token_option(create, arguments->pool.options)->needs(pool);
   const auto store_max_size = [arguments](const std::string& text) {
     const Result<void> result = parse_max_size(text, *arguments);
     if (!result) throw CLI::ValidationError("--max-size", describe_error(result.error()));
@@ -102,7 +158,7 @@ void define_cache(CLI::App& program) {
   create
       .add_option_function<std::string>("--max-size", store_max_size,
                                         "Set the tree's budget: a size, a share of the pool such "
-                                        "as 100%, or none. The mounts then evict its "
+                                        "as 100%, or none. The hosts then evict its "
                                         "least recently used entries while it exceeds the budget, "
                                         "or while the pool is over 90% full")
       ->type_name("SIZE");
@@ -111,7 +167,11 @@ void define_cache(CLI::App& program) {
       "Declare every file below DIR a cache entry, whatever its name: each may be evicted "
       "by itself, and a rename makes it immutable. This cannot be undone");
   set_action(create, [arguments]() -> Result<int> {
-    for (const std::string& path : arguments->paths) TRY(create_cache_tree(path, *arguments));
+    if (!arguments->pool.location.empty()) {
+      TRY(create_trees_in_pool(*arguments));
+    } else {
+      for (const std::string& path : arguments->paths) TRY(create_tree_on_mount(path, *arguments));
+    }
     return kExitSuccess;
   });
 }

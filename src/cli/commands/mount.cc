@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/wait.h>
 
-#include "cli/command.h"
+#include "cli/listener_options.h"
 #include "daemon/mount_daemon.h"
 #include "pool/pool_url.h"
 
@@ -96,41 +96,6 @@ Result<int> run_mount_in_background(MountArguments& arguments) {
   });
 }
 
-void add_http_options(CLI::App& command, http::Options& options, http::Options& read_only_options) {
-  CLI::Option* listen =
-      command
-          .add_option("--http-listen", options.listen_address,
-                      "Serve the cache trees over HTTP, to ccache, Bazel, Gradle and sccache. A "
-                      "URL's path is the path below the mount point")
-          ->type_name("HOST:PORT");
-  command
-      .add_option("--http-token-file", options.token_file,
-                  "File with the secret that HTTP clients must send, as Bearer token or as "
-                  "password. Required for any address but loopback")
-      ->type_name("FILE")
-      ->needs(listen);
-  command
-      .add_option("--http-user", options.remote_user,
-                  "The user that HTTP clients on other machines act as (default: the daemon's, "
-                  "or nobody if that is root). A local client always acts as its own user")
-      ->type_name("USER");
-  command
-      .add_flag("--http-read-only", options.is_read_only,
-                "Refuse every change over HTTP. Hits still count as use")
-      ->needs(listen);
-  CLI::Option* read_only_listen =
-      command
-          .add_option("--http-read-only-listen", read_only_options.listen_address,
-                      "A further HTTP address, for untrusted jobs, that refuses every change. "
-                      "--http-listen then needs a token")
-          ->type_name("HOST:PORT");
-  command
-      .add_option("--http-read-only-token-file", read_only_options.token_file,
-                  "Like --http-token-file, for --http-read-only-listen")
-      ->type_name("FILE")
-      ->needs(read_only_listen);
-}
-
 void define_mount(CLI::App& program) {
   auto arguments = std::make_shared<MountArguments>();
   CLI::App& command =
@@ -170,9 +135,7 @@ void define_mount(CLI::App& program) {
                    "Refuse to run the mount's programs");
   command.add_flag("--nosymfollow", arguments->daemon.mount_options.is_no_symlink_follow,
                    "Refuse to follow the mount's symbolic links");
-  add_size_option(command, "--content-cache", arguments->daemon.content_cache_size,
-                  "Memory for copies of cache entries from a memory server, rounded down to a "
-                  "power of two, and at least 32M");
+  add_content_cache_option(command, arguments->daemon.content_cache_size);
   command
       .add_option(
           "--fuse-transport", arguments->transport,

@@ -5,6 +5,7 @@
 #include <strings.h>
 
 #include "common/net/local_peer.h"
+#include "common/text.h"
 #include "frontend/http/users.h"
 
 namespace poolfs::http {
@@ -12,18 +13,21 @@ namespace {
 
 // Returns the Bearer token, or the password of Basic authentication.
 std::string get_offered_token(MHD_Connection* connection) {
-  constexpr std::string_view kScheme = "Bearer ";
-  const std::string_view value =
-      find_header(connection, MHD_HTTP_HEADER_AUTHORIZATION).value_or("");
-  if (value.size() >= kScheme.size() &&
-      strncasecmp(value.data(), kScheme.data(), kScheme.size()) == 0) {
-    return std::string(value.substr(kScheme.size()));
+  std::string_view value = find_header(connection, MHD_HTTP_HEADER_AUTHORIZATION).value_or("");
+  const bool is_bearer = consume_prefix_ignoring_case(value, "Bearer ");
+  if (!is_bearer && !consume_prefix_ignoring_case(value, "Basic ")) return {};
+  value.remove_prefix(std::min(value.find_first_not_of(' '), value.size()));
+  if (is_bearer) return std::string(value);
+  std::string credentials(value.size(), '\0');
+  size_t size = 0;
+  if (sodium_base642bin(reinterpret_cast<uint8_t*>(credentials.data()), credentials.size(),
+                        value.data(), value.size(), nullptr, &size, nullptr,
+                        sodium_base64_VARIANT_ORIGINAL) != 0) {
+    return {};
   }
-  char* password = nullptr;
-  MHD_free(MHD_basic_auth_get_username_password(connection, &password));
-  std::string token = password != nullptr ? password : "";
-  MHD_free(password);
-  return token;
+  std::string_view password(credentials.data(), size);
+  take_field(password, ':');
+  return std::string(password);
 }
 
 }  // namespace

@@ -23,13 +23,14 @@ class ConnectionTable {
 
   explicit ConnectionTable(size_t capacity) : capacity_(capacity) {}
 
-  // In a full table, shuts down the oldest connection that has had no request admitted, or else
-  // the one whose last admitted request is the oldest.
+  // In a full table, shuts down the oldest connection that has had no request admitted, or else the
+  // one that has been idle for longest. It ends a request in progress only if none is idle.
   Handle add_connection(int socket) {
     const std::lock_guard lock(mutex_);
-    if (unadmitted_.size() + admitted_.size() >= capacity_) {
+    if (unadmitted_.size() + idle_.size() + active_.size() >= capacity_) {
+      std::list<Connection>& admitted = idle_.empty() ? active_ : idle_;
       // Some connections are unadmitted only because they are new.
-      const auto victim = (unadmitted_.size() > capacity_ / 8 ? unadmitted_ : admitted_).begin();
+      const auto victim = (unadmitted_.size() > capacity_ / 8 ? unadmitted_ : admitted).begin();
       shutdown(victim->socket, SHUT_RDWR);
       move_to_end(victim, closing_);
     }
@@ -38,7 +39,18 @@ class ConnectionTable {
 
   void record_admission(Handle connection) {
     const std::lock_guard lock(mutex_);
-    if (connection->list != &closing_) move_to_end(connection, admitted_);
+    if (connection->list != &closing_) move_to_end(connection, active_);
+  }
+
+  // The response has been sent, or the request has been aborted.
+  void record_completion(Handle connection) {
+    const std::lock_guard lock(mutex_);
+    if (connection->list == &active_) move_to_end(connection, idle_);
+  }
+
+  size_t count_active_requests() {
+    const std::lock_guard lock(mutex_);
+    return active_.size();
   }
 
   // Must precede the close of the socket.
@@ -55,7 +67,8 @@ class ConnectionTable {
   const size_t capacity_;
   std::mutex mutex_;
   std::list<Connection> unadmitted_;
-  std::list<Connection> admitted_;
+  std::list<Connection> idle_;
+  std::list<Connection> active_;
   std::list<Connection> closing_;
 };
 

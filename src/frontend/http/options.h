@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 
@@ -12,9 +13,10 @@ struct Options {
   // What a client on another machine acts as. Empty: this process's user, or nobody for root.
   std::string remote_user{};
   bool is_read_only = false;
-  // A client on this machine gets what this mount would give its user.
+  // A client on this machine gets what this mount would give its user. Empty for a gateway.
   std::filesystem::path mount_point{};
   bool should_allow_other = false;
+  std::chrono::milliseconds idle_timeout = std::chrono::seconds(120);
   // Each takes a thread, and during a transfer 2 MiB and one of at least 4,096 hazard slots.
   size_t max_connection_count = 2048;
 };

@@ -16,7 +16,12 @@ struct Listener {
   std::string url;
   AccessControl access_control;
   size_t max_connection_count = 0;
+  std::chrono::seconds idle_timeout{};
 };
+
+// Opens the listeners that have an address, with the common settings of `options`. The second
+// refuses every change.
+Result<std::vector<Listener>> open_listeners(const Options& options, Options read_only_options);
 
 // Each connection has a thread, which waits for its client and for the pool.
 class Server {
@@ -36,6 +41,8 @@ class Server {
 
   // Leaves new connections to another process, and closes each open one after its next response.
   void stop_accepting();
+  // Counts the admitted requests whose response has not been sent completely.
+  size_t count_active_requests() { return connections_.count_active_requests(); }
 
  private:
   Server(const Listener& listener, FileSystem& file_system, Statistics& statistics);
@@ -46,9 +53,13 @@ class Server {
   static MHD_Result handle_request(void* server, MHD_Connection* connection, const char* target,
                                    const char* method_name, const char* version, const char* data,
                                    size_t* data_size, void** state);
+  static void complete_request(void* server, MHD_Connection* connection, void** state,
+                               MHD_RequestTerminationCode code);
 
   Result<Request> admit_request(MHD_Connection* connection, const RequestLine& line,
-                                const char* path_text);
+                                std::string_view path_text);
+  // For /healthz and /readyz, which need no token.
+  Response check_health(Method method, bool requires_pool);
 
   const CacheStore store_;
   Statistics& statistics_;
@@ -57,6 +68,9 @@ class Server {
   ChangeTable changes_;
   AdmissionQueue read_queue_{kReadSlotCount, statistics_.queued_count};
   AdmissionQueue change_queue_{kChangeSlotCount, statistics_.queued_count};
+  // Bounds the use of the pool by clients without a token, and keeps a probe from waiting for
+  // reads.
+  AdmissionQueue probe_queue_{1, statistics_.queued_count};
   std::stop_source stop_source_;
   MHD_Daemon* daemon_ = nullptr;
   std::atomic<bool> is_accepting_ = true;

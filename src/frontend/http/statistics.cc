@@ -7,7 +7,9 @@ void Statistics::record_response(Method method, const Response& response,
   latencies_.record_latency(static_cast<size_t>(method), latency);
   const std::lock_guard lock(mutex_);
   ++response_counts_[{method, response.status}];
-  if (method == Method::kGet && response.status == MHD_HTTP_OK) response_bytes_ += response.size;
+  if (method == Method::kGet &&
+      (response.status == MHD_HTTP_OK || response.status == MHD_HTTP_PARTIAL_CONTENT))
+    response_bytes_ += response.size;
 }
 
 MetricSources Statistics::make_metric_sources() {
@@ -22,7 +24,8 @@ std::vector<MetricSample> Statistics::collect_samples() {
       {"connections", "Open connections", connection_count},
       {"queued_requests", "Requests that wait for admission", queued_count},
       {"received_bytes_total", "Bytes of request bodies", received_bytes},
-      {"served_bytes_total", "Sizes of the objects that GET requests found", response_bytes_}};
+      {"served_bytes_total", "Sizes of the objects and ranges that GET requests found",
+       response_bytes_}};
   for (const auto& [key, count] : response_counts_) {
     samples.push_back({"responses_total",
                        "Responses by method and status code",

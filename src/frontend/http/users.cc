@@ -101,7 +101,7 @@ Result<Caller> find_local_caller(const Options& options, uid_t uid,
                                  std::function<bool(uint32_t)> lacks_group) {
   if (uid == geteuid()) return get_process_caller();
   if (!options.should_allow_other) {
-    return make_error(EACCES, "user {} cannot use a mount of user {} without --allow-other", uid,
+    return make_error(EACCES, "user {} cannot use a daemon of user {} without --allow-other", uid,
                       geteuid());
   }
   Caller caller = TRY(load_caller(getpwuid_r, uid));

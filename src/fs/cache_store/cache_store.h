@@ -17,6 +17,11 @@ class CacheStore {
   // True if calls wait for a network.
   bool is_remote() const { return file_system_.is_remote(); }
 
+  // Fails unless the pool answers this host.
+  Result<void> check_availability(const Caller& caller) const {
+    return file_system_.get_attributes(caller, kRootInode).map([](const Attributes&) {});
+  }
+
   // Reads up to `prefix_size` bytes in the same step, and records the use. With a `prefix_size` of
   // 0, the reader gives only the attributes.
   Result<ObjectReader> open_object(const Caller& caller, std::string_view path,

@@ -33,6 +33,15 @@ Result<ObjectReader> ObjectReader::open(FileSystem& file_system, const Caller& c
   return reader;
 }
 
+std::string ObjectReader::format_version_tag() const {
+  const Attributes& attributes = content_.attributes;
+  // The hash seed of the pool stays secret. An immutable file keeps its tag when it is linked.
+  const uint64_t pool_id = file_system_->get_pool_id();
+  return fmt::format("{:x}-{:x}-{:x}", XXH3_64bits(&pool_id, sizeof(pool_id)) >> 32,
+                     static_cast<uint64_t>(attributes.inode),
+                     attributes.is_immutable ? 0 : attributes.content_version);
+}
+
 Result<std::string> ObjectReader::read_all(const Caller& caller) {
   std::string text(get_size(), '\0');
   const std::span<std::byte> bytes = std::as_writable_bytes(std::span(text));
@@ -46,6 +55,7 @@ Result<std::string> ObjectReader::read_all(const Caller& caller) {
 
 Result<size_t> ObjectReader::read_part(const Caller& caller, uint64_t offset,
                                        std::span<std::byte> output) {
+  if (range_end_) output = output.first(std::min<uint64_t>(output.size(), *range_end_ - offset));
   if (offset < content_.read_size) {
     const size_t count = std::min(output.size(), content_.read_size - offset);
     std::copy_n(&prefix_[offset], count, output.begin());
@@ -74,7 +84,8 @@ Result<void> ObjectReader::check_attributes(const Caller& caller) {
     return make_error(ESTALE);
   }
   if (current.content_version != known.content_version) {
-    if (current.modify_time != known.modify_time && current.link_count == known.link_count)
+    if (range_end_ ||
+        (current.modify_time != known.modify_time && current.link_count == known.link_count))
       return make_error(ESTALE);
     has_new_version_ = true;
   }

@@ -16,6 +16,11 @@ class ObjectReader {
 
   const Attributes& get_attributes() const { return content_.attributes; }
   uint64_t get_size() const { return content_.attributes.size; }
+  // Objects with equal tags have equal content, on every host. Has only hexadecimal digits and "-".
+  std::string format_version_tag() const;
+  // Makes read_part() end at `end_offset`, which is at most get_size(). The caller combines the
+  // bytes with others of the same tag, so a read fails after any change of the tag.
+  void limit_to_range(uint64_t end_offset) { range_end_ = end_offset; }
   std::span<std::byte> get_prefix() const { return {prefix_.get(), content_.read_size}; }
   // Returns a copy of the whole file. read_part() then gives the same bytes, or fails.
   Result<std::string> read_all(const Caller& caller);
@@ -35,6 +40,7 @@ class ObjectReader {
 
   FileSystem* file_system_ = nullptr;
   FileContent content_;
+  std::optional<uint64_t> range_end_;
   std::unique_ptr<std::byte[]> prefix_;  // The first `content_.read_size` bytes.
   std::optional<File> file_;             // For the rest.
   std::vector<PartDigest> digests_;      // Of everything read from a mutable `file_`.

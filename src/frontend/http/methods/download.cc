@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "frontend/cache/action_result.h"
+#include "frontend/http/methods/byte_range.h"
 
 namespace poolfs::http {
 namespace {
@@ -13,14 +14,15 @@ constexpr const char* kContentType = "application/octet-stream";
 struct Download {
   Request request;
   ObjectReader object;
+  uint64_t start_offset = 0;
 };
 
 // A failure closes the connection, so the client gets fewer bytes than the Content-Length.
 ssize_t read_download(void* download, uint64_t offset, char* buffer, size_t size) try {
-  auto& [request, object] = *static_cast<Download*>(download);
+  auto& [request, object, start_offset] = *static_cast<Download*>(download);
   const AdmissionQueue::Slot slot = request.queue.acquire_slot();
-  const Result<size_t> count =
-      object.read_part(request.caller, offset, std::as_writable_bytes(std::span(buffer, size)));
+  const Result<size_t> count = object.read_part(request.caller, start_offset + offset,
+                                                std::as_writable_bytes(std::span(buffer, size)));
   return count ? *count : MHD_CONTENT_READER_END_WITH_ERROR;
 } catch (const std::exception& error) {
   spdlog::error("ending a download after an exception: {}", error.what());
@@ -53,27 +55,69 @@ Result<ObjectReader> open_object(const Request& request, Method method) {
       action_cache ? cache : std::nullopt);
 }
 
-}  // namespace
+// Returns the part of the object that a GET asks for.
+Result<std::optional<ByteRange>> select_range(MHD_Connection* connection, uint64_t size,
+                                              std::string_view entity_tag) {
+  const auto range = find_header(connection, MHD_HTTP_HEADER_RANGE);
+  if (!range ||
+      find_header(connection, MHD_HTTP_HEADER_IF_RANGE).value_or(entity_tag) != entity_tag)
+    return std::nullopt;
+  return parse_byte_range(*range, size);
+}
 
-Result<Response> download_object(const Request& request, Method method) {
-  // A return from within an aggregate's initializer would not destroy the earlier members.
-  ObjectReader object = TRY(open_object(request, method));
-  auto download = std::make_unique<Download>(Download{request, std::move(object)});
-  const auto [allows_existing, allows_missing] = request.condition;
-  if (!allows_existing && !allows_missing) return make_error(ErrorKind::kPreconditionFailed);
-  const uint64_t size = download->object.get_size();
+// Returns null if memory ran out.
+MHD_Response* make_body(const Request& request, ObjectReader object, ByteRange range) {
+  auto download = std::make_unique<Download>(Download{request, std::move(object), range.offset});
+  const uint64_t size = range.end_offset - range.offset;
   const std::span<std::byte> prefix = download->object.get_prefix();
   // A buffer is sent in one system call with the headers.
   MHD_Response* body =
-      prefix.size() == size
-          ? MHD_create_response_from_buffer_with_free_callback_cls(size, prefix.data(),
-                                                                   delete_download, download.get())
-          : MHD_create_response_from_callback(size, std::max<size_t>(prefix.size(), 1),
+      range.end_offset <= prefix.size()
+          ? MHD_create_response_from_buffer_with_free_callback_cls(
+                size, prefix.data() + range.offset, delete_download, download.get())
+          : MHD_create_response_from_callback(size, std::clamp<uint64_t>(prefix.size(), 1, size),
                                               read_download, download.get(), delete_download);
   if (body != nullptr) std::ignore = download.release();
+  return body;
+}
+
+}  // namespace
+
+Result<Response> download_object(MHD_Connection* connection, const Request& request,
+                                 Method method) {
+  ObjectReader object = TRY(open_object(request, method));
+  const uint64_t size = object.get_size();
+  const std::string entity_tag = format_entity_tag(object.format_version_tag());
+  const auto required_tags = find_header(connection, MHD_HTTP_HEADER_IF_MATCH);
+  if (required_tags && !matches_entity_tag(*required_tags, entity_tag, /*allows_weak_tag=*/false))
+    return make_error(ErrorKind::kPreconditionFailed);
+  const auto excluded_tags = find_header(connection, MHD_HTTP_HEADER_IF_NONE_MATCH);
+  const bool is_unmodified =
+      excluded_tags && matches_entity_tag(*excluded_tags, entity_tag, /*allows_weak_tag=*/true);
+
+  Result<std::optional<ByteRange>> selection;
+  if (method == Method::kGet && !is_unmodified)
+    selection = select_range(connection, size, entity_tag);
+  if (!selection) {
+    Response response = make_error_response(method, selection.error());
+    response.add_header(MHD_HTTP_HEADER_CONTENT_RANGE, fmt::format("bytes */{}", size).c_str());
+    return response;
+  }
+  const ByteRange range = selection->value_or(ByteRange{0, size});
+  if (*selection) object.limit_to_range(range.end_offset);
   // libmicrohttpd sends no body with status 304.
-  if (!allows_existing) return Response(MHD_HTTP_NOT_MODIFIED, body, 0, kContentType);
-  return Response(MHD_HTTP_OK, body, size, kContentType);
+  Response response(is_unmodified ? MHD_HTTP_NOT_MODIFIED : MHD_HTTP_OK,
+                    make_body(request, std::move(object), range),
+                    is_unmodified ? 0 : range.end_offset - range.offset, kContentType);
+  response.add_header(MHD_HTTP_HEADER_ETAG, entity_tag.c_str());
+  response.add_header(MHD_HTTP_HEADER_ACCEPT_RANGES, "bytes");
+  if (*selection) {
+    response.status = MHD_HTTP_PARTIAL_CONTENT;
+    const std::string text =
+        fmt::format("bytes {}-{}/{}", range.offset, range.end_offset - 1, size);
+    response.add_header(MHD_HTTP_HEADER_CONTENT_RANGE, text.c_str());
+  }
+  return response;
 }
 
 }  // namespace poolfs::http

@@ -4,8 +4,8 @@
 
 namespace poolfs::http {
 
-// Answers GET or HEAD, and records the use. Gives ENOENT for anything but a regular file in a
-// directory of a cache tree.
-Result<Response> download_object(const Request& request, Method method);
+// Answers GET or HEAD, with its preconditions and range, and records the use. Gives ENOENT for
+// anything but a regular file in a directory of a cache tree.
+Result<Response> download_object(MHD_Connection* connection, const Request& request, Method method);
 
 }  // namespace poolfs::http

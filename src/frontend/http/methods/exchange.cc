@@ -30,6 +30,12 @@ Result<Response> find_properties(const Request& request) {
       "application/xml");
 }
 
+// Nx stores its entries at v1/cache/HASH, and fails the build for any successful status but 200.
+bool is_nx_entry(const ObjectPath& path) {
+  const std::vector<std::string>& components = path.get_components();
+  return components.size() >= 3 && components.end()[-3] == "v1" && components.end()[-2] == "cache";
+}
+
 }  // namespace
 
 Exchange::Exchange(MHD_Connection* connection, Method method, Result<Request> request,
@@ -84,13 +90,13 @@ Result<Response> Exchange::execute_request(std::string_view http_version) {
   if (is_change(method_)) TRY(check_client_is_open(get_socket(), http_version));
   if (upload_) {
     TRY(upload_->commit_object());
-    return make_text_response(MHD_HTTP_CREATED);
+    return make_text_response(is_nx_entry(request.path) ? MHD_HTTP_OK : MHD_HTTP_CREATED);
   }
   const AdmissionQueue::Slot slot = request.queue.acquire_slot();
   switch (method_) {
     case Method::kGet:
     case Method::kHead:
-      return download_object(request, method_);
+      return download_object(connection_, request, method_);
     case Method::kPropfind:
       if (find_header(connection_, MHD_HTTP_HEADER_DEPTH) == "0") return find_properties(request);
       return make_error(ENOSYS, "PROPFIND needs Depth: 0");

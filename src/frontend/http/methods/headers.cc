@@ -15,6 +15,8 @@ constexpr std::array kUniqueNames = {
     MHD_HTTP_HEADER_IF_MATCH,         MHD_HTTP_HEADER_IF_NONE_MATCH,
     MHD_HTTP_HEADER_CONTENT_RANGE};
 
+constexpr std::string_view kEntityTagPrefix = "\"poolfs-";
+
 struct Header {
   const char* name;
   const char* value;
@@ -103,14 +105,37 @@ Result<void> check_framing(MHD_Connection* connection, const RequestLine& line) 
   return {};
 }
 
-Result<PublishCondition> parse_preconditions(MHD_Connection* connection, bool is_change) {
+bool consume_prefix_ignoring_case(std::string_view& text, std::string_view prefix) {
+  if (text.size() < prefix.size() || strncasecmp(text.data(), prefix.data(), prefix.size()) != 0)
+    return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+std::string format_entity_tag(std::string_view version_tag) {
+  return fmt::format("{}{}\"", kEntityTagPrefix, version_tag);
+}
+
+bool matches_entity_tag(std::string_view list, std::string_view entity_tag, bool allows_weak_tag) {
+  // A tag contains no quotation mark, so a match cannot lie inside another tag.
+  for (size_t offset = list.find(entity_tag); offset != std::string_view::npos;
+       offset = list.find(entity_tag, offset + 1)) {
+    if (allows_weak_tag || !list.substr(0, offset).ends_with("W/")) return true;
+  }
+  return list == "*";
+}
+
+Result<PublishCondition> parse_change_preconditions(MHD_Connection* connection) {
   for (const char* name : {MHD_HTTP_HEADER_IF_UNMODIFIED_SINCE, MHD_HTTP_HEADER_IF}) {
-    if (is_change && find_header(connection, name)) {
+    if (find_header(connection, name))
       return make_error(EINVAL, "a change with the header {} is not supported", name);
-    }
   }
   const auto required_tags = find_header(connection, MHD_HTTP_HEADER_IF_MATCH);
   const auto excluded_tags = find_header(connection, MHD_HTTP_HEADER_IF_NONE_MATCH);
+  for (const auto& tags : {required_tags, excluded_tags}) {
+    if (tags && tags->find(kEntityTagPrefix) != std::string_view::npos)
+      return make_error(EINVAL, "the precondition of a change cannot name an object's ETag");
+  }
   return PublishCondition{
       .allows_existing = required_tags.value_or("*") == "*" && excluded_tags != "*",
       .allows_missing = !required_tags};
@@ -119,7 +144,8 @@ Result<PublishCondition> parse_preconditions(MHD_Connection* connection, bool is
 Result<std::optional<uint64_t>> parse_upload_size(MHD_Connection* connection) {
   // Ignoring one of these would store other bytes than the client means.
   for (const char* name : {MHD_HTTP_HEADER_CONTENT_RANGE, MHD_HTTP_HEADER_CONTENT_ENCODING}) {
-    if (find_header(connection, name).value_or("identity") != "identity") {
+    std::string_view value = find_header(connection, name).value_or("identity");
+    if (!consume_prefix_ignoring_case(value, "identity") || !value.empty()) {
       return make_error(EINVAL, "a PUT with {} is not supported", name);
     }
   }

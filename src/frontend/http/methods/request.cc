@@ -28,6 +28,8 @@ unsigned get_status_code(Method method, int error_code) {
                                                                 : MHD_HTTP_NOT_FOUND;
     case EISDIR:
       return MHD_HTTP_CONFLICT;
+    case ERANGE:
+      return MHD_HTTP_RANGE_NOT_SATISFIABLE;
     case ENOSYS:
       return MHD_HTTP_NOT_IMPLEMENTED;
     case EFBIG:
@@ -66,9 +68,8 @@ Response make_text_response(unsigned status, std::string text, const char* conte
 }
 
 Response make_error_response(Method method, const Error& error) {
-  const std::string cause = error.code == ECANCELED
-                                ? "If-Match or If-None-Match is false; no object has an ETag"
-                                : describe_error(error);
+  const std::string cause =
+      error.code == ECANCELED ? "If-Match or If-None-Match is false" : describe_error(error);
   Response response = make_text_response(get_status_code(method, error.code), cause + '\n');
   if (response.status == MHD_HTTP_UNAUTHORIZED) {
     response.add_header(MHD_HTTP_HEADER_WWW_AUTHENTICATE, R"(Basic realm="poolfs")");

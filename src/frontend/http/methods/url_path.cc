@@ -5,8 +5,15 @@
 #include <climits>
 
 #include "common/text.h"
+#include "frontend/http/methods/headers.h"
 
 namespace poolfs::http {
+
+std::string_view get_target_path(std::string_view target) {
+  if (!consume_prefix_ignoring_case(target, "http://")) return target;
+  const size_t offset = target.find('/');
+  return offset == std::string_view::npos ? "/" : target.substr(offset);
+}
 
 Result<ObjectPath> parse_url_path(std::string_view target) {
   if (!target.starts_with('/')) return make_error(EINVAL, "the path must start with a slash");

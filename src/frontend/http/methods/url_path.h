@@ -4,6 +4,8 @@
 
 namespace poolfs::http {
 
+// Removes the scheme and the authority from a request target in absolute form (RFC 9112, 3.2.2).
+std::string_view get_target_path(std::string_view target);
 // `target` is the path of a URL, still percent-encoded and without the query.
 Result<ObjectPath> parse_url_path(std::string_view target);
 // Percent-encodes everything that has a meaning in a URL or in XML.

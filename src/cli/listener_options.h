@@ -1,0 +1,12 @@
+// The options that `mount` and `gateway` share.
+#pragma once
+
+#include "cli/command.h"
+#include "frontend/http/options.h"
+
+namespace poolfs {
+
+void add_http_options(CLI::App& command, http::Options& options, http::Options& read_only_options);
+void add_content_cache_option(CLI::App& command, uint64_t& size);
+
+}  // namespace poolfs

@@ -1,0 +1,65 @@
+#include "daemon/gateway_daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "daemon/daemon_process.h"
+#include "frontend/http/server.h"
+#include "metrics/mount_monitor.h"
+
+namespace poolfs {
+namespace {
+
+constexpr std::chrono::milliseconds kShutdownPollInterval{10};
+
+using Servers = std::vector<std::unique_ptr<http::Server>>;
+
+void finish_requests(const Servers& servers, std::chrono::milliseconds timeout) {
+  for (const auto& server : servers) server->stop_accepting();
+  spdlog::info("stopping; finishing the requests in progress");
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    size_t request_count = 0;
+    for (const auto& server : servers) request_count += server->count_active_requests();
+    if (request_count == 0) return;
+    if (std::chrono::steady_clock::now() >= deadline)
+      return spdlog::warn("aborting {} requests after the shutdown timeout", request_count);
+    std::this_thread::sleep_for(kShutdownPollInterval);
+  }
+}
+
+}  // namespace
+
+Result<void> run_gateway(const std::string& pool_location, const PoolOptions& pool_options,
+                         const GatewayOptions& options) {
+  prepare_daemon_process();
+  std::vector<http::Listener> listeners =
+      TRY(http::open_listeners(options.http_options, options.read_only_http_options));
+  if (listeners.empty())
+    return make_error(EINVAL, "a gateway needs --http-listen or --http-read-only-listen");
+  const FileDescriptor termination_event = TRY(open_termination_event());
+
+  http::Statistics statistics;
+  const LatencyHistograms mount_latencies({});
+  auto join_watcher = exit_on_termination_signal(pool_location);
+  const auto file_system =
+      TRY(FileSystem::join(TRY(open_pool(pool_location, pool_options)),
+                           {.content_cache_size = options.content_cache_size}));
+  const auto monitor =
+      TRY(MountMonitor::start(*file_system, mount_latencies, options.metrics_address));
+  monitor->add_metric_sources(statistics.make_metric_sources());
+  TRY(monitor->set_description(
+      fmt::format("gateway on {}, version {}", listeners.front().url, POOLFS_VERSION)));
+  join_watcher = {};
+
+  Servers servers;
+  for (http::Listener& listener : listeners)
+    servers.push_back(TRY(http::Server::start(std::move(listener), *file_system, statistics)));
+  spdlog::info("joined {:?} as host {}", pool_location, file_system->get_host_index());
+  while (!wait_for_event(termination_event, std::chrono::hours(1))) {
+  }
+  finish_requests(servers, options.shutdown_timeout);
+  file_system->begin_leave();
+  return {};
+}
+
+}  // namespace poolfs
