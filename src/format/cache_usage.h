@@ -22,6 +22,10 @@ struct TreeUsage {
     return {block_count - other.block_count, file_count - other.file_count};
   }
   bool has_positive_count() const { return block_count > 0 || file_count > 0; }
+  // Each result is above the exact quotient, so it is positive unless the count is negative.
+  TreeUsage divide_counts(int64_t divisor) const {
+    return {block_count / divisor + 1, file_count / divisor + 1};
+  }
   // Moves each count into the range between those of the bounds, which may be in either order.
   TreeUsage clamp_counts(const TreeUsage& bound, const TreeUsage& other_bound) const {
     const auto clamp_count = [&](int64_t TreeUsage::*count) {

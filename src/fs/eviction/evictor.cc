@@ -26,28 +26,24 @@ constexpr nanoseconds kRecountTimePerCall = 100ms;
 constexpr nanoseconds kRecountIntervalPerFile = 100us;
 // All hosts together leave about this fraction of a limit unreported, at most.
 constexpr int64_t kUnreportedDivisor = 16;
-// Beyond their own writes, all hosts together can take at least this fraction of a tree as debt.
-constexpr int64_t kDebtDivisor = 32;
-// Writes are throttled if a tree exceeds the pressure limit by this fraction of the data blocks.
-constexpr uint64_t kThrottleDivisor = 25;
-constexpr nanoseconds kMaxThrottleDelay = 500ms;
-constexpr nanoseconds kThrottlePollInterval = 2ms;
+// Beyond their own writes, all hosts together can claim at least this fraction of a tree.
+constexpr int64_t kMinClaimDivisor = 32;
+// All claims together are at most this fraction of the limit, or of a larger excess. That bounds
+// what `status` omits, and what a concurrent recount counts twice.
+constexpr int64_t kMaxClaimDivisor = 16;
 constexpr uint32_t kMaxReportConflicts = 4;
 constexpr size_t kRemoteThreadCount = 8;
 
-TreeUsage divide_usage(const TreeUsage& usage, int64_t divisor) {
-  return {usage.block_count / divisor + 1, usage.file_count / divisor + 1};
-}
-
-// Returns the part of the excess of `total` over `limit` that this host evicts: at most
-// `own_usage`, plus 1 / `host_count` of the excess, plus `min_part`.
-TreeUsage compute_debt(const TreeUsage& total, const TreeUsage& own_usage, const TreeUsage& limit,
-                       int64_t host_count) {
-  const TreeUsage excess = (total - limit).clamp_counts({}, kUnlimitedUsage);
+// Returns the part of `excess` that this host evicts next: at most `backlog`, plus 1 / `host_count`
+// of the excess, plus `min_part`.
+TreeUsage compute_claim(const TreeUsage& total, const TreeUsage& excess, const TreeUsage& backlog,
+                        const TreeUsage& limit, int64_t host_count) {
   const TreeUsage min_part =
-      divide_usage(total.clamp_counts({}, kUnlimitedUsage), kDebtDivisor * host_count);
-  return excess.clamp_counts({}, own_usage.clamp_counts({}, kUnlimitedUsage) + min_part +
-                                     divide_usage(excess, host_count));
+      total.clamp_counts({}, kUnlimitedUsage).divide_counts(kMinClaimDivisor * host_count);
+  const TreeUsage max_claim =
+      limit.clamp_counts(excess, kUnlimitedUsage).divide_counts(kMaxClaimDivisor * host_count);
+  return excess.clamp_counts({}, backlog + min_part + excess.divide_counts(host_count))
+      .clamp_counts({}, max_claim);
 }
 
 bool is_recount_due(const CacheUsageRecord& state, Timestamp now) {
@@ -57,12 +53,10 @@ bool is_recount_due(const CacheUsageRecord& state, Timestamp now) {
 
 }  // namespace
 
+Evictor::Evictor(Volume& volume) : volume_(volume), throttle_(volume.get_tree_counters()) {}
+
 void Evictor::wait_while_throttled(const std::stop_token& stop_token) {
-  for (nanoseconds delay{};
-       is_throttled_ && delay < kMaxThrottleDelay && !stop_token.stop_requested();
-       delay += kThrottlePollInterval) {
-    volume_.get_environment().sleep_for(kThrottlePollInterval);
-  }
+  throttle_.delay_write(volume_.get_environment(), stop_token);
 }
 
 Result<std::vector<CacheTree>> Evictor::load_trees(const std::stop_token& stop_token) {
@@ -96,8 +90,10 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
   counts[kCacheMisses] = std::max(static_cast<int64_t>(counts[kCacheMisses]),
                                   static_cast<int64_t>(reported_counts[kCacheMisses]));
   const bool needs_recount = entry.needs_recount.exchange(false);
+  TreeUsage& backlog = backlogs_[tree.get_index()];
   if (entry.get_usage() == TreeUsage{} && counts == reported_counts && !needs_recount &&
       tree.state.recount_threshold != 0 && !(tree.state.usage - limit).has_positive_count()) {
+    backlog = {};
     return Report{};
   }
   const TreeUsage own_usage = entry.take_usage();
@@ -109,10 +105,12 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
     if (!current) return Report{};
     CacheUsageRecord& state = current->state;
     const TreeUsage total = state.add_unreported_usage(own_usage, change_time, context.get_time());
-    Report report{.debt = compute_debt(total, own_usage, limit, host_count_)};
-    state.usage = total - report.debt;
+    Report report;
+    report.excess = (total - limit).clamp_counts({}, kUnlimitedUsage);
+    report.backlog = (backlog + own_usage).clamp_counts({}, report.excess);
+    report.claim = compute_claim(total, report.excess, report.backlog, limit, host_count_);
+    state.usage = total - report.claim;
     report.stored_usage = state.usage;
-    report.has_more_excess = (state.usage - limit).has_positive_count();
     for (size_t index = 0; index < counts.size(); ++index) {
       state.counts[index] += counts[index] - reported_counts[index];
     }
@@ -134,13 +132,17 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
       entry.add_usage(own_usage);
       return report;
     }
-    // Other hosts cannot see this debt, so it is limited to usage that they cannot see either.
-    const TreeUsage debt =
-        latest_report.debt.clamp_counts({}, own_usage.clamp_counts({}, kUnlimitedUsage));
-    entry.add_usage(own_usage - debt);
+    // Other hosts cannot see this claim, so it is limited to usage that they cannot see either.
+    const TreeUsage claim =
+        latest_report.claim.clamp_counts({}, own_usage.clamp_counts({}, kUnlimitedUsage));
+    entry.add_usage(own_usage - claim);
     volume_.get_tree_counters().mark_changed();
-    return Report{.debt = debt, .recount_time = latest_report.recount_time};
+    return Report{.claim = claim,
+                  .excess = latest_report.excess,
+                  .backlog = latest_report.backlog,
+                  .recount_time = latest_report.recount_time};
   }
+  backlog = (report->backlog - report->claim).clamp_counts({}, kUnlimitedUsage);
   reported_counts = counts;
   return report;
 }
@@ -276,12 +278,13 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   if (can_evict && has_changes) retry_time = later_time;
   max_unreported_usages_.clear();
   const TreeUsage half_pool = compute_protected_usage(layout, 1);
+  const TreeUsage capacity = half_pool + half_pool;
   for (const CacheTree& tree : trees) {
     const TreeUsage limit = can_evict ? tree.get_limit(pressure_limit) : kUnlimitedUsage;
     if (tree.has_budget()) {
       max_unreported_usages_.emplace_back(
-          tree.get_index(), divide_usage(limit.clamp_counts({}, half_pool + half_pool),
-                                         kUnreportedDivisor * host_count_));
+          tree.get_index(),
+          limit.clamp_counts({}, capacity).divide_counts(kUnreportedDivisor * host_count_));
     }
     RecountStart recount_start = is_scheduled ? RecountStart::kWhenDue : RecountStart::kAtOnce;
     if (recount_ || recount_index) recount_start = RecountStart::kNever;
@@ -292,18 +295,30 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
       recount_index = tree.get_index();
     if (is_scheduled && verifications_.contains(tree.get_index()) && !retry_time)
       retry_time = later_time;
-    if (!report.debt.has_positive_count()) continue;
+    if (!report.claim.has_positive_count()) {
+      throttle_.remove_tree(tree.get_index());
+      continue;
+    }
+    if (is_scheduled && !unevictable_trees_.contains(tree.get_index())) {
+      throttle_.set_excess(tree.get_index(),
+                           {report.excess - report.claim, report.backlog - report.claim,
+                            compute_tolerated_excess(limit, capacity), host_count_});
+    }
     const size_t thread_count = is_scheduled && volume_.is_remote() ? kRemoteThreadCount : 1;
-    is_throttled_ =
-        is_scheduled && std::cmp_greater((tree.state.usage - pressure_limit).block_count,
-                                         layout.get_unit_count(Heap::kData) / kThrottleDivisor);
-    const SlotLock throttle(&is_throttled_);
-    const bool has_progress = TRY(evict_debt(stop_token, tree, limit, report, thread_count));
-    has_evicted |= has_progress;
-    // An excess that stays belongs in the record, where `status` and the other hosts see it.
-    if (!has_progress) TRY(report_usage(stop_token, tree, kUnlimitedUsage, RecountStart::kNever));
-    if (has_progress && report.has_more_excess) retry_time = now;
+    const TreeUsage evicted = TRY(evict_claim(stop_token, tree, limit, report, thread_count));
     if (!retry_time) retry_time = later_time;
+    if (evicted.file_count == 0) {
+      throttle_.remove_tree(tree.get_index());
+      unevictable_trees_.insert(tree.get_index());
+      // An excess that stays belongs in the record, where `status` and the other hosts see it.
+      TRY(report_usage(stop_token, tree, kUnlimitedUsage, RecountStart::kNever));
+      continue;
+    }
+    has_evicted = true;
+    unevictable_trees_.erase(tree.get_index());
+    // A sample takes many round trips, so a small remainder is left to the next scheduled round.
+    const TreeUsage max_remainder{report.claim.block_count / 4, report.claim.file_count / 4};
+    if ((report.excess - evicted - max_remainder).has_positive_count()) retry_time = now;
   }
   retry_time_ = retry_time;
   if (recount_index) recount_ = TRY(start_recount(stop_token, *recount_index));
@@ -313,6 +328,9 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
 Result<void> Evictor::run_rounds(const std::stop_token& stop_token, bool is_scheduled) {
   if (is_running_.exchange(true)) return {};
   const SlotLock lock(&is_running_);
+  // No write is delayed while this host does not evict, as after an error.
+  const auto end_delay = [](WriteThrottle* throttle) { throttle->remove_all_trees(); };
+  const std::unique_ptr<WriteThrottle, decltype(end_delay)> delay_scope(&throttle_);
   Membership& membership = volume_.get_membership();
   const uint64_t failed_host_count = membership.get_counter(Counter::kExpiredHosts) +
                                      membership.get_counter(Counter::kRecoveredHosts);

@@ -3,27 +3,29 @@
 //
 // Invariants:
 // 1. A tree's usage is that of its CacheUsageRecord, plus the unreported usage and the claims of
-// all
-//    hosts. A host that dies loses its part, so the host that expires or recovers it requests a
+//    all hosts. A host that dies loses its part, so the host that expires or recovers it requests a
 //    *recount*, which replaces the record's usage by that of a walk.
-// 2. A host that has changed files runs a *round*: it reports its usage, but keeps what exceeds the
-//    limit as its *debt*, and evicts that much. So no two hosts evict for the same excess, the work
+// 2. A *claim* is usage that a host takes out of the record just before it evicts that much. So no
+//    two hosts evict for the same excess, and no claim starts from within a protected share. All
+//    claims together are a small part of the limit, and last for one sample.
+// 3. A host that has changed files runs a *round*: it reports its usage, claims a part of the
+//    excess, and evicts it. The unclaimed excess that it has written is its *backlog*. So the work
 //    is divided as the writes are, and an idle host sends nothing.
-// 3. The interval of the rounds grows with the number of hosts, so the pool sees a constant rate.
-// 4. A host holds nothing that another could wait for. A paused one only delays its own debt.
-// 5. A debt is one kind of *claim*: usage that a host takes out of the record before it evicts that
-//    much. An operation that evicts from another tree takes one too. So the record has the size
-//    that the evictions in progress will leave, and no claim starts from within a protected share.
+// 4. Without a backlog, the interval of the rounds grows with the number of hosts, so the pool sees
+//    a constant rate. A host with a large backlog delays its own writes.
+// 5. A host holds nothing that another could wait for. A paused one only delays its own claim.
 // 6. A count beside changes leaves an error in the record. So the host that has stored one recounts
 //    once the tree is idle, until a recount changes nothing.
 #pragma once
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "fs/eviction/evict_entries.h"
 #include "fs/eviction/tree_usage.h"
 #include "fs/eviction/tree_walker.h"
+#include "fs/eviction/write_throttle.h"
 #include "fs/state/tree_counters.h"
 #include "fs/usage/tree_records.h"
 #include "host/worker/worker_pool.h"
@@ -39,15 +41,14 @@ enum class EvictionScope {
 // Thread-safe.
 class Evictor {
  public:
-  explicit Evictor(Volume& volume) : volume_(volume) {}
+  explicit Evictor(Volume& volume);
 
   // Runs rounds until one evicts nothing. If `is_scheduled`, it runs only those that are due, and
   // may start threads. Does nothing while another thread is in it.
   Result<void> run_rounds(const std::stop_token& stop_token, bool is_scheduled);
-  // Delays new data while this host evicts from a pool that is about to fill, where every write
-  // would search for space. The caller holds no worker.
+  // Delays new data while this host has a large backlog. The caller holds no worker.
   void wait_while_throttled(const std::stop_token& stop_token);
-  // Reports all usage, and takes no debt.
+  // Reports all usage, and claims nothing.
   Result<void> report_final_usage();
   // Walks the whole tree, and stores its usage.
   Result<void> recount_tree(const std::stop_token& stop_token, uint16_t index);
@@ -74,10 +75,11 @@ class Evictor {
     TreeUsage reported_usage;
   };
   struct Report {
-    TreeUsage debt;
+    TreeUsage claim;
+    TreeUsage excess{};                       // Including `claim`.
+    TreeUsage backlog{};                      // Including `claim`.
     std::optional<TreeUsage> stored_usage{};  // Empty if the report has failed.
     Timestamp recount_time = 0;
-    bool has_more_excess = false;
     bool starts_recount = false;
     bool awaits_recount = false;
   };
@@ -126,8 +128,9 @@ class Evictor {
                                           std::chrono::nanoseconds max_age);
   Result<Report> report_usage(const std::stop_token& stop_token, const CacheTree& tree,
                               const TreeUsage& limit, RecountStart recount_start);
-  Result<bool> evict_debt(const std::stop_token& stop_token, const CacheTree& tree,
-                          const TreeUsage& limit, const Report& report, size_t thread_count);
+  // Evicts from one sample, and returns what it has evicted of `report.claim`.
+  Result<TreeUsage> evict_claim(const std::stop_token& stop_token, const CacheTree& tree,
+                                const TreeUsage& limit, const Report& report, size_t thread_count);
   Result<TreeSample> take_sample(Worker& worker, const CacheTree& tree, size_t eviction_count);
   Result<Recount> start_recount(const std::stop_token& stop_token, uint16_t index);
   Result<void> continue_recount(const std::stop_token& stop_token);
@@ -139,7 +142,7 @@ class Evictor {
                                    const SampleStart& start);
 
   Volume& volume_;
-  std::atomic<bool> is_throttled_ = false;
+  WriteThrottle throttle_;
 
   std::mutex mutex_;  // Guards the next three members, and is never held during a batch.
   TreeIndexCache index_cache_;
@@ -155,6 +158,8 @@ class Evictor {
   // For each tree with a budget, the unreported usage that starts a round before its time.
   std::vector<std::pair<uint16_t, TreeUsage>> max_unreported_usages_;
   std::map<uint16_t, CacheCounts> reported_counts_;
+  std::map<uint16_t, TreeUsage> backlogs_;
+  std::set<uint16_t> unevictable_trees_;  // Their latest sample had no entry to evict.
   std::optional<Recount> recount_;
   std::map<uint16_t, Verification> verifications_;
 };

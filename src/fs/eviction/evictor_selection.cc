@@ -23,27 +23,27 @@ constexpr size_t kFullStepEntryCount = 4096;
 // Other hosts may have taken all the oldest candidates of a sample.
 constexpr int kMaxFailedSampleCount = 3;
 
-// Returns the length of the shortest prefix of `candidates` that covers `debt`.
-size_t count_needed_candidates(std::span<const EvictionCandidate> candidates, TreeUsage debt) {
+// Returns the length of the shortest prefix of `candidates` that covers `target`.
+size_t count_needed_candidates(std::span<const EvictionCandidate> candidates, TreeUsage target) {
   size_t count = 0;
-  for (; count < candidates.size() && debt.has_positive_count(); ++count) {
-    debt = debt - TreeUsage{candidates[count].block_count, 1};
+  for (; count < candidates.size() && target.has_positive_count(); ++count) {
+    target = target - TreeUsage{candidates[count].block_count, 1};
   }
   return count;
 }
 
-// Evicts the oldest candidates of `sample` until they cover `debt`. After the first call of
+// Evicts the oldest candidates of `sample` until they cover `target`. After the first call of
 // `evict_part`, it tries only one further candidate for each that was open. A candidate that is
 // gone gets no substitute: the host that evicted it is probably evicting the next ones too.
 Result<TreeUsage> evict_oldest_candidates(
-    TreeSample& sample, const TreeUsage& debt,
+    TreeSample& sample, const TreeUsage& target,
     const std::function<Result<EvictionResult>(std::span<const EvictionCandidate>)>& evict_part) {
   std::span<EvictionCandidate> remainder = sample.candidates;
   size_t max_count =
       sample.is_complete ? remainder.size() : divide_up(remainder.size(), kCandidatesPerEviction);
   TreeUsage evicted;
   while (const size_t count =
-             std::min(count_needed_candidates(remainder, debt - evicted), max_count)) {
+             std::min(count_needed_candidates(remainder, target - evicted), max_count)) {
     sort_by_location(remainder.first(count));
     const EvictionResult result = TRY(evict_part(remainder.first(count)));
     evicted = evicted + result.usage;
@@ -111,66 +111,50 @@ Result<TreeSample> Evictor::take_sample(Worker& worker, const CacheTree& tree,
   return sample;
 }
 
-Result<bool> Evictor::evict_debt(const std::stop_token& stop_token, const CacheTree& tree,
-                                 const TreeUsage& limit, const Report& report,
-                                 size_t thread_count) {
-  TreeUsage debt = report.debt;
-  const TreeUsage usage = (report.stored_usage.value_or(get_known_usage(tree)) + debt)
+Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const CacheTree& tree,
+                                       const TreeUsage& limit, const Report& report,
+                                       size_t thread_count) {
+  const TreeUsage usage = (report.stored_usage.value_or(get_known_usage(tree)) + report.claim)
                               .clamp_counts({1, 1}, kUnlimitedUsage);
   const double files_per_block =
       static_cast<double>(usage.file_count) / static_cast<double>(usage.block_count);
-  const TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
-  bool has_evicted = false;
-  // A sample takes many round trips, so a small remainder is left to the next round.
-  const TreeUsage max_remainder{debt.block_count / 4, debt.file_count / 4};
+  const auto eviction_count = std::max<size_t>(
+      report.claim.file_count,
+      static_cast<size_t>(files_per_block * static_cast<double>(report.claim.block_count)));
   AtomicTreeUsage claim;
-  claim.add_usage(debt);
-  // Returns false if another sample would not help.
-  const auto evict_sample = [&]() -> Result<bool> {
-    const auto eviction_count =
-        std::max<size_t>(std::max<int64_t>(debt.file_count, 0),
-                         static_cast<size_t>(std::max(
-                             files_per_block * static_cast<double>(debt.block_count), 0.0)));
-    const TreeUsage written_usage = entry.get_usage();
+  claim.add_usage(report.claim);
+  const auto evict_sample = [&]() -> Result<TreeUsage> {
+    const TreeUsage written_usage =
+        volume_.get_tree_counters().get_entry(tree.get_index()).get_usage();
     TreeSample sample =
         TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const auto& lease) {
           return take_sample(lease.worker, tree, eviction_count);
         }));
-    if (sample.is_complete) {
-      debt = (sample.usage - limit).clamp_counts({}, debt);
-      if (!debt.has_positive_count()) {
-        TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, /*recount=*/nullptr,
-                                {written_usage, report.stored_usage.value_or(tree.state.usage)}));
-        verifications_[tree.get_index()] = {};
-        claim.take_usage();
-        return false;
-      }
+    const TreeUsage target =
+        sample.is_complete ? (sample.usage - limit).clamp_counts({}, report.claim) : report.claim;
+    if (!target.has_positive_count()) {
+      TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, /*recount=*/nullptr,
+                              {written_usage, report.stored_usage.value_or(tree.state.usage)}));
+      verifications_[tree.get_index()] = {};
+      claim.take_usage();
+      return TreeUsage{};
     }
-    const TreeUsage evicted = TRY(evict_oldest_candidates(sample, debt, [&](const auto& part) {
+    const TreeUsage evicted = TRY(evict_oldest_candidates(sample, target, [&](const auto& part) {
       return evict_in_parallel(volume_, stop_token, tree.record, part, thread_count, claim);
     }));
-    has_evicted |= evicted.file_count > 0;
-    debt = debt - evicted;
-    if (claim.get_usage() == TreeUsage{}) return false;
+    if (evicted.file_count > 0) volume_.get_tree_counters().mark_changed();
+    if (claim.get_usage() == TreeUsage{}) return evicted;
     const auto current =
         TRY(volume_.run({.stop_token = stop_token}, Access::kRead, [&](Context& context) {
           return load_cache_tree(context.txn, tree.get_index());
         }));
-    if (current && current->state.recount_time == report.recount_time)
-      return evicted.file_count > 0;
     // A recount has put the claimed files back into the record.
-    claim.take_usage();
-    return false;
+    if (!current || current->state.recount_time != report.recount_time) claim.take_usage();
+    return evicted;
   };
-  Result<bool> should_continue = true;
-  while (should_continue.value_or(false) && (debt - max_remainder).has_positive_count() &&
-         !stop_token.stop_requested()) {
-    should_continue = evict_sample();
-  }
+  Result<TreeUsage> evicted = evict_sample();
   release_claim(tree, claim.get_usage());
-  if (has_evicted) volume_.get_tree_counters().mark_changed();
-  TRY(std::move(should_continue));
-  return has_evicted;
+  return evicted;
 }
 
 Result<EvictionResult> Evictor::evict_candidates(const OperationStep& step, const CacheTree& tree,
@@ -246,7 +230,7 @@ Result<bool> Evictor::evict_from_tree(const OperationStep& step, const CacheTree
         std::ssize(sample.candidates), is_complete ? 0 : get_known_usage(tree).file_count);
     const size_t step_size = divide_up(step.file_count * std::min(entry_count, kFullStepEntryCount),
                                        kFullStepEntryCount);
-    const TreeUsage debt{.file_count = static_cast<int64_t>(step_size)};
+    const TreeUsage target{.file_count = static_cast<int64_t>(step_size)};
     bool is_protected = false;
     const auto evict_part = [&](Candidates part) -> Result<EvictionResult> {
       if (protected_size) {
@@ -261,7 +245,7 @@ Result<bool> Evictor::evict_from_tree(const OperationStep& step, const CacheTree
         result.open_count = part.size();
       return result;
     };
-    if (TRY(evict_oldest_candidates(sample, debt, evict_part)).file_count > 0) return true;
+    if (TRY(evict_oldest_candidates(sample, target, evict_part)).file_count > 0) return true;
     if (is_protected || (is_complete && sample.candidates.empty())) return false;
   }
   return protected_size ? false : evict_any_entry(step, tree);

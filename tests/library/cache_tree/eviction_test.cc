@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "bench/library/observed_pool.h"
+#include "fs/eviction/write_throttle.h"
 #include "fs/usage/pressure.h"
 #include "support/commands.h"
 #include "support/library_fixture.h"
@@ -217,33 +218,81 @@ class EvictorHookEnvironment final : public SkewedEnvironment {
   std::function<void()> hook_;
 };
 
+// A third host, whose evictor thread the tests can block, in a tree with a budget of kBudget.
+class BackgroundEvictionTest : public EvictionTest {
+ protected:
+  static constexpr uint64_t kBudget = 8 * kMiB;
+  static constexpr size_t kEntryCount = 4 * kBudget / kEntrySize;
+
+  // Publishes kEntryCount entries through `writer`, while the evictor of `host_` is blocked. Then
+  // runs `hook` in that thread whenever it reads the clock, until the tree is within its budget.
+  void evict_excess(const TestHost& writer, const std::function<void()>& hook) {
+    create_tree("cache", kBudget);
+    host_ = pool_->join_mapped_host({.environment = &environment_});
+    bool has_published = false;
+    std::atomic<bool> has_started = false;
+    environment_.set_hook([&] {
+      if (std::exchange(has_published, true)) return hook();
+      run_in_other_thread([&] {
+        publish_entries(writer, "cache", kEntryCount);
+        if (&writer != &host_) create_tree("cache", kBudget);  // Counts the entries.
+        publish_entries(host_, "cache", 1, 0);
+      });
+      has_started = true;
+    });
+    EXPECT_TRUE(wait_until(
+        [&] { return has_started && count_names("cache") <= kBudget / kEntrySize + 1; }));
+    environment_.set_hook({});
+  }
+  std::chrono::nanoseconds measure_write_delay() {
+    std::chrono::nanoseconds delay{};
+    run_in_other_thread([&] {
+      EXPECT_OK(host_->publish_file({}, kRootInode, "other", 0644, {}));
+      delay = EvictorHookEnvironment::get_sleep_time();
+    });
+    return delay;
+  }
+  static void run_in_other_thread(const std::function<void()>& function) {
+    const std::jthread thread([&] {
+      pthread_setname_np(pthread_self(), "writer");  // It has inherited a name.
+      function();
+    });
+  }
+
+  EvictorHookEnvironment environment_;
+  TestHost host_;
+};
+INSTANTIATE_FOR_BACKENDS(BackgroundEvictionTest);
+
 // The evictor is blocked during each write of its hook, so only the limit ends the delay.
-TEST_P(EvictionTest, WriteIsDelayedOnlyWhileItsHostEvictsFromANearlyFullPool) {
-  constexpr std::chrono::milliseconds kMaxDelay{500};
-  create_tree("cache", kPoolSize);
-  const Usage blocks = REQUIRE(first_->get_space_usage({})).data_blocks;
-  publish_entries(first_, "cache",
-                  (blocks.capacity * 97 / 100 - blocks.used) * kBlockSize / kEntrySize);
-  create_tree("cache", kPoolSize);  // Counts the entries.
-  EvictorHookEnvironment environment;
-  std::promise<TestHost> joined_host;
-  const std::shared_future<TestHost> host = joined_host.get_future();
-  const auto measure_write_delay = [&] {
-    return std::async(std::launch::async,
-                      [&] {
-                        pthread_setname_np(pthread_self(), "writer");  // It has inherited a name.
-                        EXPECT_OK(host.get()->publish_file({}, kRootInode, "other", 0644, {}));
-                        return EvictorHookEnvironment::get_sleep_time();
-                      })
-        .get();
-  };
-  std::atomic<bool> was_delayed = false;
-  environment.set_hook([&] { was_delayed = was_delayed || measure_write_delay() >= kMaxDelay; });
-  joined_host.set_value(pool_->join_mapped_host({.environment = &environment}));
-  publish_entries(host.get(), "cache", 1, 0);
-  EXPECT_TRUE(wait_until([&] { return was_delayed.load(); }));
-  environment.set_hook({});
+TEST_P(BackgroundEvictionTest, WriteIsDelayedOnlyWhileItsHostHasABacklog) {
+  bool was_delayed = false;
+  evict_excess(host_,
+               [&] { was_delayed = was_delayed || measure_write_delay() == kMaxWriteDelay; });
+  EXPECT_TRUE(was_delayed);
   EXPECT_TRUE(wait_until([&] { return measure_write_delay().count() == 0; }));
+}
+
+TEST_P(BackgroundEvictionTest, WriteIsNotDelayedForTheExcessOfAnotherHost) {
+  size_t write_count = 0;
+  evict_excess(first_, [&] {
+    ++write_count;
+    EXPECT_EQ(measure_write_delay().count(), 0);
+  });
+  EXPECT_GT(write_count, 0);
+}
+
+TEST_P(BackgroundEvictionTest, StatusIncludesWhatIsStillToBeEvicted) {
+  uint64_t max_size = 0;
+  evict_excess(host_, [&] {
+    run_in_other_thread([&] {
+      const uint64_t size = get_status().size;
+      if (size == 0) return;  // The first report is still to come.
+      max_size = std::max(max_size, size);
+      EXPECT_GE(size, (count_names("cache") - 1) * kEntrySize * 15 / 16);
+    });
+  });
+  EXPECT_GT(max_size, 3 * kBudget);
 }
 
 TEST_P(EvictionTest, NewTreeGetsItsShareFromTheLargest) {
@@ -476,6 +525,19 @@ TEST_P(EvictionTest, CountsTheEventsOfAllHosts) {
   EXPECT_ERRNO(first_.open("missing", O_RDONLY), ENOENT);
   run_maintenance();
   EXPECT_EQ(get_status().counts, (CacheCounts{2, 2, 107, 3, 207}));
+}
+
+TEST(WriteDelayTest, GrowsWithTheSmallerOfTheExcessAndTheOwnShare) {
+  const auto compute_delay = [](int64_t excess, int64_t backlog) {
+    return TreeExcess{{excess, 0}, {backlog, 0}, {1000, 1000}, 10}.compute_write_delay({});
+  };
+  EXPECT_EQ(compute_delay(1000, 1000).count(), 0);
+  EXPECT_EQ(compute_delay(1500, 1500), kMaxWriteDelay / 2);
+  EXPECT_EQ(compute_delay(9000, 9000), kMaxWriteDelay);
+  EXPECT_EQ(compute_delay(9000, 100).count(), 0);
+  EXPECT_EQ(compute_delay(9000, 125), kMaxWriteDelay / 4);
+  const TreeExcess file_excess{{0, 500}, {0, 500}, {1000, 1000}};
+  EXPECT_EQ(file_excess.compute_write_delay({0, 1000}), kMaxWriteDelay / 2);
 }
 
 TEST(PressureLimitTest, TakesTheDeficitFromTheLargestTrees) {

@@ -1,0 +1,44 @@
+# Saturated hosts stop evicting, and evict too much afterwards
+
+**How it showed.** Four remote hosts ran `poolfs bench` in a closed loop, with 128 clients each. A tree with a budget of 64 MiB held 13 to 18 times that, while
+`status` showed 64 MiB. After the load, the hosts evicted the tree to between 45 and 76% of its budget, although the pool had room. Separately, one host's flood
+raised the PUT p99 of the other hosts from 2 ms to 2 s.
+
+**Cause.** All three come from one decision: a host took its whole excess out of the tree's record as a *debt*, and then evicted until that was paid.
+
+- The record, and so `status`, lacked every debt. Under saturation one debt took up to a minute, and the host reported nothing meanwhile.
+- A recount put the debts and the unreported writes of that minute into the record. The hosts then evicted their debts and reported their writes as well, so both counted twice.
+- Nothing slowed a writer before the pool was 94% full. From there on, every host with any debt delayed each write by 0.5 s, whoever had written the excess.
+
+**Fix.** A round evicts one sample, and claims at most 1 / (16 × hosts) of the limit, or of a larger excess. The rest stays in the record. The host remembers which part of it it has
+written, its *backlog*, and starts the next round at once. While it evicts, it delays its own writes by
+
+    0.5 s × clamp(min(excess, backlog × hosts) / tolerated excess − 1, 0, 1)
+
+So a host within its share is never delayed, and the others settle at the rate at which they evict. The inner loop over samples is deleted.
+
+| Version | Largest size, to the budget | Final size | Small PUT beside a flood, p99 |
+|---|--:|--:|--:|
+| 19255a7 | 13.1 | 0.46 | 2,009 ms, measured earlier |
+| Bounded claims; the delay is computed after each sample | 5.9 | 1.00 | 66 ms |
+| The delay is armed before the sample, and includes the writes since the report (chosen) | 2.2 to 2.4 in three runs | 1.00 | 18 ms |
+
+The first two columns are from `tests/regressions/cache/saturated_hosts_miss_budget.py`. All runs were single ones unless a range is given, on 32 cores at a load of 55 to 100.
+
+**A wrong guess.** I expected one sample to take a few hundred milliseconds under saturation, so that a delay computed after it would be early enough. The first one took about 5 s:
+the hosts had stored 12,000 entries and evicted 358. A controller whose only input arrives after the slow step cannot bound the excess, so the writers now compute the delay themselves.
+
+**Options that were not built.**
+
+| Option | Why not |
+|---|---|
+| No claims at all: the record is exact, and each host evicts its backlog | `status` would be exact. But hosts that also evict a share of an ownerless excess, such as a lowered budget, overlap with each other, so the step needs the same bound, and the tree then ends up to a sixteenth low |
+| Writers evict by themselves, as in direct reclaim | It scales with the writers, but puts about 30 round trips into one write of 64, and concurrent samples choose the same entries |
+| A delay from the host's own backlog alone | A single writer among 48 hosts would get 1/48 of the tolerance, which is 7 MB in an 8 GiB pool |
+| A delay that is also armed between rounds | The evictor wakes every 50 ms, in which a mapped writer adds 100 MB. It would cap such a writer on a small pool |
+| The sum of the claims as a field of the record | The record has no free bytes, and a dead host's claim would need its own recovery |
+
+**Limits.** `status` still omits the current claims, at most a sixteenth of the tree. A tree whose latest sample had no entry to evict delays nobody, since waiting would not help.
+
+**Tests.** `BackgroundEvictionTest` blocks the evictor's thread. Its tests of the delay and of the status fail on the old evictor. It replaces a test which required that a host
+with an empty write is delayed for another host's excess, which is the third fault above.
