@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Sourced by .ci/run: what each stage does. .ci/run decides when, and at which priority.
-# shellcheck disable=SC2154 # .ci/run sets run_directory and ctest_options.
+# shellcheck disable=SC2034,SC2154 # .ci/run sets ctest_options, and reads the guests' settings.
 
 core_count=$(nproc)
 kernels=(6.1 6.12)
@@ -128,10 +128,4 @@ run_guest_scripts() {
       echo "FAILED $name"
     fi
   done
-}
-
-# run_guest_tests KERNEL
-run_guest_tests() {
-  run_guest_scripts "$1"
-  JOBS=$guest_count tests/guest/run "$1" "${guest_tests[@]}"
 }
