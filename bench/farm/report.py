@@ -57,7 +57,7 @@ def main() -> None:
     options = parser.parse_args()
     results = {directory: json.loads(path.read_text()) for directory in options.directories
                if (path := directory / f"{options.phase}.json").exists()}
-    hosts = sorted(results, key=lambda directory: results[directory]["end_time"])
+    hosts = sorted(results, key=lambda directory: float(results[directory]["end_time"]))
     start_time = results[hosts[0]]["start_time"]
     end_times = [results[host]["end_time"] for host in hosts]
     tail_index = (len(hosts) * 9 + 9) // 10
