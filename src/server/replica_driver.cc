@@ -167,13 +167,13 @@ Result<ReplyPlan> ReplicaDriver::execute_batch(
   const PageIndexes suspect_pages = replica_.find_suspect_pages(operations);
   const ReplyPlan plan = TRY([&]() -> Result<ReplyPlan> {
     const Lock lock(*this);
+    PrimaryRun* run = TRY(find_run(run_id));
     // This comes first, since a repair of the header would hide an older copy of the file.
-    if (!TRY(find_run(run_id))->get_history().is_intact()) return make_error(ECANCELED);
+    if (!run->get_history().is_intact()) return make_error(ECANCELED);
     replica_.record_host_contact();
     if (const auto refusal = replica_.verify_pages(suspect_pages))
-      return ReplyPlan{.refusal = refusal};
-    if (!can_write && replica_.get_repair_version() != repair_version)
-      return ReplyPlan{.refusal = BatchRefusal()};
+      return run->refuse_batch(*refusal);
+    if (!can_write && replica_.get_repair_version() != repair_version) return run->refuse_batch({});
     return replica_.execute_batch(operations, route, execute_operations);
   }());
   if (can_write && !plan.refusal) verify_dependent_operations(operations, repair_version);

@@ -16,6 +16,8 @@ class BatchCoalescerTest : public testing::Test {
  protected:
   using Clock = BatchCoalescer::Clock;
 
+  static constexpr uint64_t kLostOffset = 4096;
+
   void execute_comparison(uint64_t offset) {
     auto comparison = PoolOperation::make_compare(PoolOffset{offset}, {});
     EXPECT_TRUE(coalescer_.execute_batch({&comparison, 1}, 1, {}).result);
@@ -27,20 +29,46 @@ class BatchCoalescerTest : public testing::Test {
     execute_comparison(0);
   }
 
+  void delay_request() { time_ += std::chrono::milliseconds(20); }
+
+  // Runs `action` on an urgent thread, while other batches must wait.
+  void run_under_congestion(const std::function<void()>& action) {
+    // Measures the round-trip time without a queue.
+    const UrgentScope urgent_scope(true);
+    for (int index = 0; index < 50; ++index) execute_comparison(0);
+    run_during_request([&] {
+      run_during_request([&] {
+        // A queueing delay under concurrent load reduces the window to one request.
+        for (int index = 0; index < 50; ++index) run_during_request([this] { delay_request(); });
+        run_during_request(action);
+      });
+    });
+  }
+
   RequestOutcome execute_request(std::span<PoolOperation> operations) {
-    EXPECT_TRUE(UrgentScope::is_thread_urgent());
+    std::unique_lock lock(request_mutex_);
+    // After a refusal, each batch of the request is sent again by its own thread.
+    EXPECT_TRUE(UrgentScope::is_thread_urgent() || has_refused_);
     request_offsets_.clear();
     for (PoolOperation& operation : operations) {
       if (operation.kind != PoolOperation::Kind::kCompare) continue;
       operation.observed.value = request_offsets_.emplace_back(to_integer(operation.offset)) + 1;
     }
-    if (const auto action = std::exchange(next_action_, nullptr)) action();
+    if (std::ranges::count(request_offsets_, kLostOffset) != 0) {
+      has_refused_ = true;
+      return {make_corruption_error("the page is lost")};
+    }
+    const auto action = std::exchange(next_action_, nullptr);
+    lock.unlock();
+    if (action) action();
     return {operations.size()};
   }
 
   // Far ahead of the real clock, so that no wait of the coalescer times out.
   Clock::time_point time_ = Clock::now() + std::chrono::hours(24);
   std::atomic<uint64_t> clock_read_count_ = 0;
+  std::mutex request_mutex_;
+  bool has_refused_ = false;
   std::function<void()> next_action_;
   std::vector<uint64_t> request_offsets_;  // Of the latest request.
   BatchCoalescer coalescer_{[this](std::span<PoolOperation> operations, uint64_t,
@@ -55,9 +83,8 @@ class BatchCoalescerTest : public testing::Test {
 TEST_F(BatchCoalescerTest, UrgentBatchSendsTheWaitingBatchesOnItsOwnThread) {
   constexpr uint64_t kWaitingOffset = sizeof(Word);
   constexpr uint64_t kUrgentOffset = 2 * sizeof(Word);
-  const auto delay_request = [&] { time_ += std::chrono::milliseconds(20); };
   const auto send_urgent_batches = [&] {
-    next_action_ = delay_request;
+    next_action_ = [this] { delay_request(); };
     execute_comparison(kUrgentOffset);
     EXPECT_THAT(request_offsets_, testing::ElementsAre(kUrgentOffset));
 
@@ -68,15 +95,16 @@ TEST_F(BatchCoalescerTest, UrgentBatchSendsTheWaitingBatchesOnItsOwnThread) {
     execute_comparison(kUrgentOffset);
     EXPECT_THAT(request_offsets_, testing::ElementsAre(kWaitingOffset, kUrgentOffset));
   };
-  // Measures the round-trip time without a queue.
-  const UrgentScope urgent_scope(true);
-  for (int index = 0; index < 50; ++index) execute_comparison(0);
-  run_during_request([&] {
-    run_during_request([&] {
-      // A queueing delay under concurrent load reduces the window to one request.
-      for (int index = 0; index < 50; ++index) run_during_request(delay_request);
-      run_during_request(send_urgent_batches);
-    });
+  run_under_congestion(send_urgent_batches);
+}
+
+TEST_F(BatchCoalescerTest, LostPageFailsOnlyItsOwnBatchOfARequest) {
+  run_under_congestion([&] {
+    const uint64_t read_count = clock_read_count_;
+    const std::jthread waiter([&] { execute_comparison(sizeof(Word)); });
+    ASSERT_TRUE(wait_until([&] { return clock_read_count_ != read_count; }));
+    auto comparison = PoolOperation::make_compare(PoolOffset{kLostOffset}, {});
+    EXPECT_TRUE(is_corruption(coalescer_.execute_batch({&comparison, 1}, 1, {}).result));
   });
 }
 

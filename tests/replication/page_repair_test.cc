@@ -87,9 +87,13 @@ TEST_F(DamagedPageTest, LostPageOfWordsFailsOnlyItsOwnBatches) {
 
   const ProcessResult repair = run_poolfs({"fsck", "--repair", url_});
   EXPECT_EQ(repair.exit_status, 1);
-  EXPECT_THAT(repair.standard_output, HasSubstr("repaired 0 of 2 damaged pages"));
+  EXPECT_THAT(repair.standard_error, HasSubstr("1 pages that are damaged in both copies"));
   EXPECT_THAT(run_poolfs({"status", url_}).standard_output, HasSubstr("1 damaged pages"));
   EXPECT_TRUE(is_corruption(load_word(word_address_)));
+
+  for (Machine* machine : {&second_, &first_}) machine->server.stop_process(SIGTERM);
+  run_poolfs_checked({"fsck", "--accept", "--force", first_.path});
+  EXPECT_THAT(run_poolfs_checked({"export", first_.path}), HasSubstr("saved"));
 }
 
 TEST_F(DamagedPageTest, SumsOfAKilledServerLocateDamage) {

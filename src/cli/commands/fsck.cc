@@ -121,18 +121,6 @@ Result<std::vector<std::string>> run_on_replicas(const PoolArguments& arguments,
                    TRY(load_token_key(arguments.options.token_file)));
 }
 
-// A damaged high-water mark in a primary makes the striped pool fail to open with ESTALE, so the
-// repair of the replicas cannot wait for that. Appends its changes to `repairs`.
-Result<std::shared_ptr<Pool>> open_or_repair_pool(const FsckArguments& arguments,
-                                                  std::vector<std::string>& repairs) {
-  auto pool = open_pool_with_timeout(arguments.pool);
-  if (pool || pool.error().code != ESTALE || !arguments.should_repair) return pool;
-  const Result<PoolUrl> url = parse_pool_url(arguments.pool.location);
-  if (!url) return pool;
-  repairs = TRY(repair_replicas(*url, TRY(load_token_key(arguments.pool.options.token_file))));
-  return repairs.empty() ? pool : open_pool_with_timeout(arguments.pool);
-}
-
 Result<FsckResult> check_and_accept_pool(const FsckArguments& arguments,
                                          const std::shared_ptr<Pool>& pool) {
   FsckResult result;
@@ -162,8 +150,7 @@ Result<FsckResult> check_and_accept_pool(const FsckArguments& arguments,
 
 Result<int> run_fsck(const FsckArguments& arguments) {
   const std::string& location = arguments.pool.location;
-  std::vector<std::string> repairs;
-  const auto pool = open_or_repair_pool(arguments, repairs);
+  const auto pool = open_pool_with_timeout(arguments.pool);
   if (pool && arguments.should_accept && read_member_label(**pool)) {
     return accept_member(arguments, *pool);
   }
@@ -174,7 +161,6 @@ Result<int> run_fsck(const FsckArguments& arguments) {
                      {"errors", {describe_error(result.error())}}});
   }
   if (!result) return tl::make_unexpected(result.error());
-  result->repairs.insert(result->repairs.begin(), repairs.begin(), repairs.end());
   (arguments.is_json ? print_json_report : print_text_report)(location, *result);
   if (!result->report.errors.empty()) return kExitFailure;
   if (!result->refusal.empty()) return kExitUnaccepted;

@@ -21,7 +21,7 @@ struct ReplyPlan {
   FrameType type = FrameType::kBatchResult;
   uint64_t position = 0;           // For the result.
   uint64_t required_sequence = 0;  // Hold the reply until get_released_sequence() reaches this.
-  std::optional<BatchRefusal> refusal{};  // If set, it is sent at once in place of the result.
+  std::optional<BatchRefusal> refusal{};  // If set, it is sent in place of the result.
 };
 
 class PrimaryRun {
@@ -40,6 +40,11 @@ class PrimaryRun {
                                  const BackupRoute& route = {});
   // Returns the required sequence of a ServerHello, or of the confirmation of a revocation.
   uint64_t append_barrier() { return is_sole_ && !awaits_partner_ ? 0 : append_effects({}, 0); }
+  // A refusal is held like a result. It thus follows the backup's reply to the request for its
+  // page, and the hosts of a primary that has lost its backup have an outage, with its timeout.
+  ReplyPlan refuse_batch(const BatchRefusal& refusal) {
+    return {.required_sequence = append_barrier(), .refusal = refusal};
+  }
 
  private:
   friend class Replica;

@@ -40,7 +40,7 @@ Result<ReplyPlan> Replica::execute_batch(std::span<const PoolOperation> operatio
   }
   if (regions.empty()) return run_->finish_batch(operations, route);
   if (const auto refusal = verify_region(regions.emplace_back(run_->history_.get_run_region())))
-    return ReplyPlan{.refusal = refusal};
+    return run_->refuse_batch(*refusal);
   ContentChecksum::Change change(checksum_, std::move(regions));
   TRY(execute_writes());
   const ReplyPlan plan = TRY(run_->finish_batch(operations, route));

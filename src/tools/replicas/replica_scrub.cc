@@ -118,18 +118,27 @@ Result<std::string> repair_member(const PoolUrl& url, size_t index, const TokenK
       fmt::format("repaired {} of {} damaged pages of member {} from its other copy",
                   page_count - std::min(remaining_count, page_count), page_count, index);
   if (remaining_count == 0) return change;
-  if (member.find_backup() == nullptr) {
+  if (member.find_backup() == nullptr || member.find_primary()->join_log_id != 0) {
     return make_error(EAGAIN,
                       "member {} has damaged pages, and no running backup to repair them from; "
                       "start its second server, and repeat this after the catch-up",
                       index);
   }
-  uint64_t accepted_count = 0;
-  for (ReplicaScrub& scrub : scrubs)
-    accepted_count += TRY(scrub.scrub_segments(ScrubMode::kAccept)).accepted_page_count;
-  if (accepted_count == 0) return change;
-  return fmt::format("{}, and left {} pages of files to their own checksums", change,
-                     accepted_count);
+  const auto primary = std::ranges::find_if(member.replicas, [](const ReplicaReport& replica) {
+    return replica.status && replica.status->is_serving();
+  });
+  const ScrubReply totals =
+      TRY(scrubs[primary - member.replicas.begin()].scrub_segments(ScrubMode::kAccept));
+  // The other repairs would take everything that such a page refers to for leaked.
+  if (totals.damaged_page_count > totals.accepted_page_count) {
+    return make_error(EUCLEAN,
+                      "member {} has {} pages that are damaged in both copies, and for which hosts "
+                      "have no checksums; to save the other files, stop the servers, run `poolfs "
+                      "fsck --accept --force` on one file of each member, and export that pool",
+                      index, totals.damaged_page_count - totals.accepted_page_count);
+  }
+  return fmt::format("{}, and left {} pages to the checksums of their files", change,
+                     totals.accepted_page_count);
 }
 
 }  // namespace
@@ -157,7 +166,8 @@ Result<std::vector<std::string>> repair_replicas(const PoolUrl& url, const Token
   for (size_t index = 0; index < member_count; ++index) {
     auto change = repair_member(url, index, key);
     // After a server has failed, the next attempt waits for the new primary.
-    for (int count = 1; !change && count < kMaxAttemptCount; ++count)
+    for (int count = 1; !change && change.error().code != EUCLEAN && count < kMaxAttemptCount;
+         ++count)
       change = repair_member(url, index, key);
     if (!TRY(change).empty()) changes.push_back(*change);
   }

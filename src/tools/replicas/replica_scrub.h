@@ -9,8 +9,8 @@ namespace poolfs {
 Result<std::vector<std::string>> scrub_replicas(const PoolUrl& url, const TokenKey& key);
 
 // Has each copy of a member repair its damaged pages from the other. A page that is damaged in both
-// is accepted if hosts verify all of its bytes. Returns a description of each change. Fails if a
-// member without a backup has a damaged page.
+// is accepted if hosts verify all of its bytes. Returns a description of each change. Fails if any
+// other damaged page remains.
 Result<std::vector<std::string>> repair_replicas(const PoolUrl& url, const TokenKey& key);
 
 }  // namespace poolfs

@@ -107,6 +107,7 @@ Result<void> ReplicaService::maintain_replica() {
   const std::vector<Peer> peers = replica.list_responsive_peers();
   report_wait(status, peers);
   if (status.role != ReplicaRole::kUnassigned) return {};
+  report_spare(status, peers);
   for (const Peer& peer : peers) {
     if (has_excess_bytes(status, *peer.status))
       return truncate_file(peer.status->identity.file_size);
@@ -222,6 +223,22 @@ void ReplicaService::report_wait(const ReplicaStatus& status, std::span<const Pe
       "{}: cannot prove that its file is the latest, and waits for {}; if that copy is lost, see "
       "`poolfs promote --help`",
       options_.path.string(), options_.peer_address);
+}
+
+// A restart of a retired machine and a move back to it have the same files and command line.
+void ReplicaService::report_spare(const ReplicaStatus& status, std::span<const Peer> peers) {
+  const auto has_partner = [](const Peer& peer) {
+    return peer.status->backup_log_id != 0 || peer.status->role == ReplicaRole::kBackup;
+  };
+  if (status.is_retired == 0 || std::ranges::none_of(peers, has_partner) ||
+      std::exchange(spare_state_id_, status.state_id) == status.state_id) {
+    return;
+  }
+  spdlog::warn(
+      "{}: was retired by a move, and stays a spare; to move back to this machine, stop its "
+      "server, "
+      "remove this file, and start the server again",
+      options_.path.string());
 }
 
 Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> services,

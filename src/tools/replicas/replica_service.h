@@ -46,6 +46,7 @@ class ReplicaService {
   Result<void> truncate_file(uint64_t size);
   Result<void> create_member();
   void report_wait(const ReplicaStatus& status, std::span<const Peer> peers);
+  void report_spare(const ReplicaStatus& status, std::span<const Peer> peers);
 
   const ReplicaServiceOptions options_;
   const TokenKey key_;
@@ -56,6 +57,7 @@ class ReplicaService {
   bool was_peer_absent_ = false;
   bool is_unused_ = false;
   std::string creation_obstacle_;
+  uint64_t spare_state_id_ = 0;  // Of report_spare().
   // Of report_wait().
   uint64_t waiting_state_id_ = 0;
   std::chrono::steady_clock::time_point report_time_;
