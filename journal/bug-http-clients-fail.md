@@ -10,6 +10,9 @@
 | `PUT dir/` created a file, and later PUTs below it got 409 | The slash was dropped | 409 | `PutOfADirectoryPathCreatesNoFile` |
 | A target in absolute form got 400, and `basic` or two spaces after `Bearer` got 401 | Not implemented, and libmicrohttpd compares the scheme exactly | Both are parsed here | `AcceptsATargetInAbsoluteForm`, `AcceptsEachFormOfCredentials` |
 | A create-only PUT had to send its body to learn that the name exists | The condition was tested only at the commit | With `Expect`, it is also tested at the headers | `FalsePreconditionIsReportedBeforeTheBody` |
+| Signed artifacts of Turborepo never hit, and teams shared entries | `x-artifact-tag` and the query were dropped | The tag is an extended attribute of the unnamed file, so it appears with the content. A second object could be evicted or replaced apart from it. The team is a directory | `SignatureOfTurborepoIsReplacedWithItsContent`, `TeamsOfTurborepoShareNoArtifact` |
+| Turborepo 2.11 then hit, but warned that it could not connect | It first asks for `v8/artifacts/status` | That path has a fixed answer | the same |
+| The hit rate was 97.6% when 93.2% of the actions hit | Blobs counted too | Two counters for action results | `CountsTheHitsOfActionsApartFromThoseOfBlobs` |
 | After one PUT with 429 or 502, `go-cache` read nothing more | Each unknown status counted as an outage | Only a request without a response does. Interim responses are skipped | `FailedPutAndInterimResponsesDoNotPreventAHit` |
 | With `HOME=/`, `go-cache` exited and failed the build | It needed `~/.cache` | It then uses `GOCACHE` | `CommandUsesGoCacheDirectoryWithoutAWritableHome` |
 

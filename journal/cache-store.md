@@ -25,4 +25,5 @@ The store takes paths as validated components, so a protocol without URLs gets t
 `HttpTest.RoundTrips` passes unchanged, so a hit and a small publish take no further round trip.
 
 `tests/simulation/cache_store_test.cc` runs racing uploads and readers under 100 seeds on both
-backends, and stops an upload before each of its about 1,400 pool accesses.
+backends, and stops an upload before each of its about 1,400 pool accesses. It fails for each of
+three injected defects: a commit that accepts a longer file, one that accepts a removed name, and no sharing.

@@ -82,6 +82,20 @@ TEST_F(HttpBazelTest, ActionResultIsAMissWithoutEachOfItsBlobs) {
   }
 }
 
+TEST_F(HttpBazelTest, CountsTheHitsOfActionsApartFromThoseOfBlobs) {
+  store_action_result(1);
+  for (const std::string& path :
+       {result_path_, result_path_, get_blob_path("stdout"), get_blob_path("absent"),
+        "cache/ac/" + compute_sha256("absent")}) {
+    send_request("GET /" + path);
+  }
+  std::map<std::string, double> values;
+  for (const MetricSample& sample : statistics_.make_metric_sources().collect_samples())
+    values[sample.name] = sample.value;
+  EXPECT_EQ(values["action_hits_total"], 2);
+  EXPECT_EQ(values["action_misses_total"], 1);
+}
+
 TEST_F(HttpBazelTest, ChecksAnOutputDirectoryWithoutATree) {
   const std::string child = encode_field(1, encode_file("nested file"));
   const std::string root =

@@ -11,6 +11,35 @@ TEST_F(HttpTest, StoreOfNxGetsStatus200) {
   EXPECT_EQ(send_request("PUT /cache/nx/v1/123", "archive").status, 201);
 }
 
+TEST_F(HttpTest, SignatureOfTurborepoIsReplacedWithItsContent) {
+  const std::string path = " /cache/v8/artifacts/hash";
+  for (const size_t size : {size_t{0}, size_t{5}, 2 * kMaxWholeFileSize + 1}) {
+    const std::string content = generate_content(size, size);
+    for (const std::string header :
+         {"", "x-artifact-tag: one\r\n", "x-artifact-tag: two\r\n", ""}) {
+      ASSERT_EQ(send_request("PUT" + path, content, header).status, 201);
+      const HttpResponse response = send_request("GET" + path);
+      EXPECT_TRUE(response.body == content);
+      EXPECT_THAT(response.headers, testing::HasSubstr(header));
+      EXPECT_EQ(response.headers.find("x-artifact-tag") == std::string::npos, header.empty());
+    }
+  }
+  const std::string long_header = "x-artifact-tag: " + std::string(kMaxSignatureSize + 1, 'x');
+  EXPECT_EQ(send_request("PUT" + path, "x", long_header + "\r\n").status, 400);
+}
+
+TEST_F(HttpTest, TeamsOfTurborepoShareNoArtifact) {
+  const std::string path = " /cache/v8/artifacts/hash?";
+  ASSERT_EQ(send_request("PUT" + path + "teamId=team_a&slug=a", "first").status, 201);
+  EXPECT_EQ(send_request("GET" + path + "teamId=team_a").body, "first");
+  EXPECT_EQ(REQUIRE(other_.read_file("cache/v8/artifacts/team_a/hash")), "first");
+  EXPECT_EQ(send_request("GET /cache/v8/artifacts/status?slug=a").body, R"({"status":"enabled"})");
+  for (const char* query : {"teamId=team_b", "slug=b", "teamId"})
+    EXPECT_EQ(send_request("GET" + path + query).status, 404) << query;
+  for (const char* query : {"slug=..", "slug=a/b"})
+    EXPECT_EQ(send_request("PUT" + path + query).status, 400) << query;
+}
+
 TEST_F(HttpTest, PutOfADirectoryPathCreatesNoFile) {
   EXPECT_EQ(send_request("PUT /cache/directory/").status, 409);
   EXPECT_EQ(send_request("PUT /cache/directory/object", "x").status, 201);

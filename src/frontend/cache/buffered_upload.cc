@@ -4,10 +4,11 @@
 
 namespace poolfs {
 
-BufferedUpload::BufferedUpload(CacheRequest request, std::optional<uint64_t> size)
+BufferedUpload::BufferedUpload(CacheRequest request, std::optional<uint64_t> size,
+                               std::string signature)
     : request_(std::move(request)),
-      upload_(
-          request_.store.begin_upload(request_.caller, request_.path, {size, request_.condition})) {
+      upload_(request_.store.begin_upload(request_.caller, request_.path,
+                                          {size, request_.condition, std::move(signature)})) {
   if (find_bazel_cache(request_.path, kBlobDirectory)) verifier_.emplace(request_.path.get_name());
 }
 

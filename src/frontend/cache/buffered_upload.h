@@ -11,8 +11,8 @@ namespace poolfs {
 // verifies the digest of a Bazel blob, and holds a slot of the queue only while it uses the pool.
 class BufferedUpload {
  public:
-  // `size` is that of the whole object, if it is known.
-  BufferedUpload(CacheRequest request, std::optional<uint64_t> size);
+  // See UploadOptions for `size` and `signature`.
+  BufferedUpload(CacheRequest request, std::optional<uint64_t> size, std::string signature);
   BufferedUpload(const BufferedUpload&) = delete;
   BufferedUpload& operator=(const BufferedUpload&) = delete;
   ~BufferedUpload();

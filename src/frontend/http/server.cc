@@ -7,6 +7,7 @@
 #include "common/net/http_connection.h"
 #include "common/net/release_listener.h"
 #include "frontend/http/methods/exchange.h"
+#include "frontend/http/methods/tool_paths.h"
 #include "frontend/http/methods/url_path.h"
 
 namespace poolfs::http {
@@ -178,6 +179,7 @@ MHD_Result Server::handle_request(void* server, MHD_Connection* connection, cons
   const Response response = exchange->make_response(version);
   self.statistics_.record_response(exchange->get_method(), response,
                                    std::chrono::steady_clock::now() - exchange->get_start_time());
+  if (exchange->is_action_lookup()) self.statistics_.record_action_lookup(response);
   if (!self.is_accepting_)
     MHD_add_response_header(response.body.get(), MHD_HTTP_HEADER_CONNECTION, "close");
   const bool is_miss =
@@ -201,7 +203,7 @@ Result<Request> Server::admit_request(MHD_Connection* connection, const RequestL
     handle->caller->stop_token = stop_source_.get_token();
   }
   connections_.record_admission(handle);
-  ObjectPath path = TRY(parse_url_path(path_text));
+  ObjectPath path = TRY(add_turborepo_team(connection, TRY(parse_url_path(path_text))));
   if (method == Method::kPut && path.get_depth() > 0 && path_text.ends_with('/'))
     return make_error(EISDIR, "the path of a PUT must not end with a slash");
   PublishCondition condition;

@@ -12,6 +12,11 @@ void Statistics::record_response(Method method, const Response& response,
     response_bytes_ += response.size;
 }
 
+void Statistics::record_action_lookup(const Response& response) {
+  if (response.status == MHD_HTTP_OK) ++action_hit_count_;
+  if (response.status == MHD_HTTP_NOT_FOUND) ++action_miss_count_;
+}
+
 MetricSources Statistics::make_metric_sources() {
   return {.prefix = "poolfs_http_",
           .latencies = &latencies_,
@@ -21,6 +26,8 @@ MetricSources Statistics::make_metric_sources() {
 std::vector<MetricSample> Statistics::collect_samples() {
   const std::lock_guard lock(mutex_);
   std::vector<MetricSample> samples = {
+      {"action_hits_total", "GET requests that found an action result", action_hit_count_},
+      {"action_misses_total", "GET requests that found no action result", action_miss_count_},
       {"connections", "Open connections", connection_count},
       {"queued_requests", "Requests that wait for admission", queued_count},
       {"received_bytes_total", "Bytes of request bodies", received_bytes},

@@ -12,6 +12,7 @@ namespace poolfs::http {
 class Statistics {
  public:
   void record_response(Method method, const Response& response, std::chrono::nanoseconds latency);
+  void record_action_lookup(const Response& response);
   // The result refers to this object.
   MetricSources make_metric_sources();
 
@@ -22,6 +23,8 @@ class Statistics {
  private:
   std::vector<MetricSample> collect_samples();
 
+  std::atomic<uint64_t> action_hit_count_ = 0;
+  std::atomic<uint64_t> action_miss_count_ = 0;
   LatencyHistograms latencies_{{kMethodNames.begin(), kMethodNames.end()}};
   std::mutex mutex_;  // Guards the members below.
   std::map<std::pair<Method, unsigned>, uint64_t> response_counts_;

@@ -1,10 +1,14 @@
-// The directories of an object's path.
+// Where an object is stored.
 #pragma once
 
 #include "fs/cache_store/object_path.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs {
+
+// A client may store a *signature* with an object, which the store does not interpret.
+inline constexpr const char* kSignatureAttribute = "user.poolfs.signature";
+inline constexpr size_t kMaxSignatureSize = 1024;
 
 // True if an operation of FileSystem on a whole path has found no regular file in a cache tree.
 bool is_missing_object(const Error& error);

@@ -42,6 +42,15 @@ std::string ObjectReader::format_version_tag() const {
                      attributes.is_immutable ? 0 : attributes.content_version);
 }
 
+Result<std::string> ObjectReader::read_signature(const Caller& caller) const {
+  if (!content_.attributes.has_extended_attributes) return "";
+  auto signature =
+      file_system_->get_extended_attribute(caller, content_.attributes.inode, kSignatureAttribute);
+  if (!signature && signature.error().code == ENODATA) return "";
+  if (!signature && signature.error().code == ESTALE) return make_error(ENOENT);
+  return signature;
+}
+
 Result<std::string> ObjectReader::read_all(const Caller& caller) {
   std::string text(get_size(), '\0');
   const std::span<std::byte> bytes = std::as_writable_bytes(std::span(text));

@@ -22,6 +22,9 @@ class ObjectReader {
   // bytes with others of the same tag, so a read fails after any change of the tag.
   void limit_to_range(uint64_t end_offset) { range_end_ = end_offset; }
   std::span<std::byte> get_prefix() const { return {prefix_.get(), content_.read_size}; }
+  // Returns "" if the object has none, which takes no access to the pool for most objects. Fails
+  // with ENOENT if the object has been freed since it was opened.
+  Result<std::string> read_signature(const Caller& caller) const;
   // Returns a copy of the whole file. read_part() then gives the same bytes, or fails.
   Result<std::string> read_all(const Caller& caller);
   // For increasing offsets. Frees the prefix once `offset` is beyond it.

@@ -45,7 +45,7 @@ Result<void> Upload::write_part(std::span<const std::byte> data) {
 
 Result<void> Upload::commit_object(std::span<const std::byte> last_data) {
   const ObjectAccess& access = file_.get_access();
-  if (!file_.is_open() && last_data.size() <= kMaxWholeFileSize) {
+  if (!file_.is_open() && !file_.has_signature() && last_data.size() <= kMaxWholeFileSize) {
     const auto result = access.file_system.publish_entry(
         access.caller, kRootInode, access.path.format_text(), last_data, condition_);
     if (result || !is_missing_object(result.error())) return result.map([](InodeNumber) {});

@@ -8,6 +8,8 @@ struct UploadOptions {
   // The size of the object, if that is known. It only decides whether the file is shared.
   std::optional<uint64_t> size{};
   PublishCondition condition{};
+  // Becomes visible with the content. Empty is none. At most kMaxSignatureSize bytes.
+  std::string signature{};
 };
 
 // An object that is being stored. It changes no directory before commit_object(), so destruction or
@@ -15,7 +17,7 @@ struct UploadOptions {
 class Upload {
  public:
   Upload(ObjectAccess access, const UploadOptions& options)
-      : file_(std::move(access), options.size), condition_(options.condition) {}
+      : file_(std::move(access), options.size, options.signature), condition_(options.condition) {}
 
   // True if destruction accesses the pool.
   bool has_open_file() const { return file_.is_open(); }

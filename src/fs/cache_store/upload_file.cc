@@ -28,7 +28,8 @@ FileLock make_announcement(uint64_t key, LockType type, InodeNumber inode = kNoI
 
 bool UploadFile::should_share() const {
   const uint64_t heap_size = access_.file_system.volume_->get_layout().get_data_heap().size;
-  return declared_size_.value_or(UINT64_MAX) >= heap_size / kMinSharedSizeDivisor;
+  return !has_signature() &&
+         declared_size_.value_or(UINT64_MAX) >= heap_size / kMinSharedSizeDivisor;
 }
 
 uint64_t UploadFile::compute_key(std::span<const std::byte> next_data) const {
@@ -167,6 +168,10 @@ Result<void> UploadFile::append_data(std::span<const std::byte> data, bool is_la
 
 Result<void> UploadFile::publish_file(PublishCondition condition) {
   const std::string path = access_.path.format_text();
+  if (has_signature()) {
+    TRY(access_.file_system.set_extended_attribute(
+        access_.caller, file_->get_initial_attributes().inode, kSignatureAttribute, signature_));
+  }
   const auto try_publish = [&]() -> Result<bool> {
     TRY(access_.try_make_directories(access_.path.get_parent_depth(), condition));
     return publish_shared_file(*file_->state_, access_.caller, path, size_, condition);

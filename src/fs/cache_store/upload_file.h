@@ -19,12 +19,16 @@ namespace poolfs {
 
 class UploadFile {
  public:
-  // `declared_size` is the size of the whole object, if that is known.
-  UploadFile(ObjectAccess access, std::optional<uint64_t> declared_size)
-      : access_(std::move(access)), declared_size_(declared_size) {}
+  // `declared_size` is the size of the whole object, if that is known. An object with a
+  // `signature` shares no file.
+  UploadFile(ObjectAccess access, std::optional<uint64_t> declared_size, std::string signature)
+      : access_(std::move(access)),
+        declared_size_(declared_size),
+        signature_(std::move(signature)) {}
 
   const ObjectAccess& get_access() const { return access_; }
   bool is_open() const { return file_.has_value(); }
+  bool has_signature() const { return !signature_.empty(); }
   uint64_t get_size() const { return size_; }
   // Returns the number of bytes of the object that may be in the pool already.
   Result<uint64_t> load_stored_size();
@@ -56,6 +60,7 @@ class UploadFile {
 
   ObjectAccess access_;
   std::optional<uint64_t> declared_size_;
+  std::string signature_;
   uint64_t size_ = 0;
   std::optional<File> file_;
   // The files that this upload has left. Their announcements stay valid for later uploads.

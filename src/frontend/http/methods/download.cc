@@ -4,6 +4,7 @@
 
 #include "frontend/cache/action_result.h"
 #include "frontend/http/methods/byte_range.h"
+#include "frontend/http/methods/tool_paths.h"
 
 namespace poolfs::http {
 namespace {
@@ -88,6 +89,7 @@ Result<Response> download_object(MHD_Connection* connection, const Request& requ
   ObjectReader object = TRY(open_object(request, method));
   const uint64_t size = object.get_size();
   const std::string entity_tag = format_entity_tag(object.format_version_tag());
+  const std::string signature = TRY(object.read_signature(request.caller));
   const auto required_tags = find_header(connection, MHD_HTTP_HEADER_IF_MATCH);
   if (required_tags && !matches_entity_tag(*required_tags, entity_tag, /*allows_weak_tag=*/false))
     return make_error(ErrorKind::kPreconditionFailed);
@@ -111,6 +113,7 @@ Result<Response> download_object(MHD_Connection* connection, const Request& requ
                     is_unmodified ? 0 : range.end_offset - range.offset, kContentType);
   response.add_header(MHD_HTTP_HEADER_ETAG, entity_tag.c_str());
   response.add_header(MHD_HTTP_HEADER_ACCEPT_RANGES, "bytes");
+  if (!signature.empty()) response.add_header(kArtifactTagHeader, signature.c_str());
   if (*selection) {
     response.status = MHD_HTTP_PARTIAL_CONTENT;
     const std::string text =

@@ -4,8 +4,10 @@
 #include <sys/stat.h>
 
 #include "common/timestamp.h"
+#include "frontend/cache/bazel_path.h"
 #include "frontend/http/closed_client.h"
 #include "frontend/http/methods/download.h"
+#include "frontend/http/methods/tool_paths.h"
 #include "frontend/http/methods/url_path.h"
 
 namespace poolfs::http {
@@ -30,18 +32,13 @@ Result<Response> find_properties(const Request& request) {
       "application/xml");
 }
 
-// Nx stores its entries at v1/cache/HASH, and fails the build for any successful status but 200.
-bool is_nx_entry(const ObjectPath& path) {
-  const std::vector<std::string>& components = path.get_components();
-  return components.size() >= 3 && components.end()[-3] == "v1" && components.end()[-2] == "cache";
-}
-
 }  // namespace
 
 Exchange::Exchange(MHD_Connection* connection, Method method, Result<Request> request,
                    ChangeTable& changes)
     : connection_(connection), method_(method), request_(std::move(request)) {
   if (!request_) return;
+  is_action_lookup_ = method == Method::kGet && find_bazel_cache(request_->path, kActionDirectory);
   change_entry_.emplace(changes, request_->path.format_text(), get_socket(), is_change(method));
   if (method_ == Method::kPut) record_upload_result(start_upload());
 }
@@ -52,7 +49,10 @@ int Exchange::get_socket() const {
 
 Result<void> Exchange::start_upload() {
   const std::optional<uint64_t> size = TRY(parse_upload_size(connection_));
-  upload_.emplace(*request_, size);
+  const std::string_view tag = find_header(connection_, kArtifactTagHeader).value_or("");
+  if (tag.size() > kMaxSignatureSize)
+    return make_error(EINVAL, "{} has more than {} bytes", kArtifactTagHeader, kMaxSignatureSize);
+  upload_.emplace(*request_, size, std::string(tag));
   // A client that waits for permission to send its body can save the transfer.
   if (find_header(connection_, MHD_HTTP_HEADER_EXPECT)) {
     change_entry_->wait_for_abandoned_changes();
@@ -88,6 +88,10 @@ Result<Response> Exchange::execute_request(std::string_view http_version) {
   // A request that follows the client's close may have overtaken this one. If the client closes
   // after this check, such a request waits for `change_entry_`.
   if (is_change(method_)) TRY(check_client_is_open(get_socket(), http_version));
+  if (is_turborepo_status(request.path)) {
+    if (is_change(method_)) return make_error(EINVAL, "v8/artifacts/status names no object");
+    return make_text_response(MHD_HTTP_OK, R"({"status":"enabled"})", "application/json");
+  }
   if (upload_) {
     TRY(upload_->commit_object());
     return make_text_response(is_nx_entry(request.path) ? MHD_HTTP_OK : MHD_HTTP_CREATED);

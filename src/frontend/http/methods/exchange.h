@@ -17,6 +17,8 @@ class Exchange {
 
   Method get_method() const { return method_; }
   std::chrono::steady_clock::time_point get_start_time() const { return start_time_; }
+  // True for a GET of an action result of Bazel.
+  bool is_action_lookup() const { return is_action_lookup_; }
   // True if the request has failed, and the client waits for permission to send the body, or the
   // end of the body is unknown.
   bool should_refuse_body() const;
@@ -32,6 +34,7 @@ class Exchange {
   MHD_Connection* const connection_;
   const Method method_;
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  bool is_action_lookup_ = false;
   Result<Request> request_;
   std::optional<ChangeTable::Entry> change_entry_;
   std::optional<BufferedUpload> upload_;  // Of a PUT that has not failed.
