@@ -291,15 +291,18 @@ std::shared_ptr<const FileCache::FileList> FileCache::list_paged_files() {
   return paged_file_list_;
 }
 
-Result<FileCache::FileList> FileCache::list_outdated_files(const Caller& caller) {
+Result<FileCache::FileList> FileCache::list_outdated_files(const Caller& caller,
+                                                           const FileNode* excluded_file) {
   const auto files = list_paged_files();
+  if (files->size() == 1 && files->front().get() == excluded_file) return FileList();
   std::vector<ContentState> states(files->size());
   std::ranges::transform(*files, states.begin(), &FileNode::copy_content_state);
   TRY(MountSupport::update_content_states(file_system_, caller, states));
   FileList outdated_files;
   for (size_t index = 0; index < files->size(); ++index) {
     const auto& file = (*files)[index];
-    if (!file->record_content_state(states[index])) outdated_files.push_back(file);
+    if (file.get() != excluded_file && !file->record_content_state(states[index]))
+      outdated_files.push_back(file);
   }
   return outdated_files;
 }

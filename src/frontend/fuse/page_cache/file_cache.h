@@ -3,6 +3,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "common/thread/task_runner.h"
 #include "frontend/fuse/loopback/loopback_client.h"
 #include "frontend/fuse/loopback/page_invalidator.h"
 #include "frontend/fuse/page_cache/dropped_page_detector.h"
@@ -29,6 +30,9 @@ class FileCache {
         client_(client),
         invalidator_(mount),
         background_limit_(mount) {}
+  FileCache(const FileCache&) = delete;
+  FileCache& operator=(const FileCache&) = delete;
+  ~FileCache() { refresh_stop_source_.request_stop(); }
 
   PageInvalidator& get_invalidator() { return invalidator_; }
 
@@ -150,6 +154,7 @@ class FileCache {
  private:
   static constexpr const char* kNoPathMessage =
       "cannot give the kernel a file's new size: no path leads to it";
+  static constexpr size_t kMaxRefreshThreadCount = 8;
 
   class WaitingRead;
   using FileList = std::vector<std::shared_ptr<FileNode>>;
@@ -161,7 +166,8 @@ class FileCache {
   std::shared_ptr<const FileList> list_paged_files();
   FileList list_mapped_files();
   // Returns the open files whose cached size or pages may differ from the pool.
-  Result<FileList> list_outdated_files(const Caller& caller);
+  Result<FileList> list_outdated_files(const Caller& caller,
+                                       const FileNode* excluded_file = nullptr);
   Result<void> synchronize_outdated_file(FileNode& file, const PrepareWait& prepare_wait);
   // Needs the file's `mapping_mutex`.
   void end_mapping(FileNode& file);
@@ -196,6 +202,11 @@ class FileCache {
   // Returns false if the file's pages can no longer take stores.
   Result<bool> take_mapping_lock(FileNode& file, ByteRange range, MutexLock& lock,
                                  const Caller& caller);
+  // Runs `wait` while no other READ of the file is served.
+  Result<void> run_blocking_read(FileNode& file, ByteRange range, MutexLock& lock,
+                                 const std::function<Result<void>()>& wait);
+  Result<void> synchronize_other_files(FileNode& file, ByteRange range, MutexLock& lock,
+                                       const Caller& caller);
   Result<OffsetRanges> invalidate_mapped_pages(FileNode& file, MutexLock& lock,
                                                DeadlockTimer& timer);
   Result<void> drop_mapped_pages(FileNode& file, MutexLock& lock,
@@ -260,6 +271,9 @@ class FileCache {
   std::unordered_map<InodeNumber, int> lost_store_errnos_;
   std::atomic<size_t> retaining_file_count_ = 0;
   std::atomic<size_t> lossy_inode_count_ = 0;
+  // For synchronize_other_files(), whose tasks can outlast its wait.
+  std::stop_source refresh_stop_source_;
+  TaskRunner refresh_tasks_{"fuse-refresh", kMaxRefreshThreadCount};
 };
 
 }  // namespace poolfs::fuse

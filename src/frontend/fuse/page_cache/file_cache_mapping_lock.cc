@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "common/bits.h"
+#include "frontend/fuse/loopback/timed_task.h"
 #include "frontend/fuse/page_cache/file_cache.h"
 #include "fs/mount_support.h"
 
@@ -83,6 +84,46 @@ Result<void> FileCache::wait_for_stable_mapping_lock(FileNode& file, ByteRange r
   return {};
 }
 
+Result<void> FileCache::run_blocking_read(FileNode& file, ByteRange range, MutexLock& lock,
+                                          const std::function<Result<void>()>& wait) {
+  const WaitingRead waiting_read(*this, file, range);
+  file.forget_absent_pages(range);
+  file.is_mapping_lock_changing = true;
+  file.is_awaiting_mapping_lock = !file.mapping;
+  Result<void> result = run_unlocked(lock, wait);
+  file.is_awaiting_mapping_lock = false;
+  file.is_mapping_lock_changing = false;
+  return result;
+}
+
+// A mapping can hold a mutex or a counter that protects other files, as with LMDB. The faulting
+// thread may hold a kernel lock that a refresh needs, and an error would raise SIGBUS. So the READ
+// goes on after a timeout. The refresh must not end then, since it tracks the kernel's late
+// truncation.
+Result<void> FileCache::synchronize_other_files(FileNode& file, ByteRange range, MutexLock& lock,
+                                                const Caller& caller) {
+  const FileList files = TRY(list_outdated_files(caller, &file));
+  if (files.empty()) return {};
+  if (!may_wait(range)) return make_error(EBUSY);
+  if (!refresh_tasks_.reserve_threads(1)) return {};
+  const Result<void> wait = run_blocking_read(file, range, lock, [&]() -> Result<void> {
+    std::vector<std::future<void>> results;
+    for (const auto& other_file : files) {
+      const auto promise = std::make_shared<std::promise<void>>();
+      results.push_back(promise->get_future());
+      refresh_tasks_.post_task([this, other_file, promise] {
+        std::ignore = synchronize_outdated_file(
+            *other_file, [this] { return refresh_stop_source_.get_token(); });
+        promise->set_value();
+      });
+    }
+    DeadlockTimer timer = client_.start_timer(caller.stop_token);
+    for (const auto& result : results) TRY(wait_for_task(result, timer));
+    return {};
+  });
+  return !wait && wait.error().code == ETIMEDOUT ? Result<void>() : wait;
+}
+
 Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, MutexLock& lock,
                                           const Caller& caller) {
   Result<File> writer = file_system_.open(caller, file.inode, O_RDWR | FileSystem::kOpenForMapping);
@@ -91,15 +132,11 @@ Result<bool> FileCache::take_mapping_lock(FileNode& file, ByteRange range, Mutex
   if (!writer) return tl::make_unexpected(writer.error());
   Result<void> claim = MountSupport::claim_mapping(*writer, caller);
   if (!claim && claim.error().code == EBUSY && may_wait(range)) {
-    const WaitingRead waiting_read(*this, file, range);
-    file.forget_absent_pages(range);
-    file.is_mapping_lock_changing = true;
-    file.is_awaiting_mapping_lock = !file.mapping;
-    claim = run_unlocked(lock, [&] { return MountSupport::claim_mapping(*writer, caller, true); });
-    file.is_awaiting_mapping_lock = false;
-    file.is_mapping_lock_changing = false;
+    claim = run_blocking_read(file, range, lock,
+                              [&] { return MountSupport::claim_mapping(*writer, caller, true); });
   }
   TRY(claim);
+  TRY(synchronize_other_files(file, range, lock, caller));
   if (file.read_write_handle_count == 0) return false;
   const uint64_t version = TRY(load_content_version(file, caller));
   const bool is_changed = file.locked_version.exchange(version) != version;
