@@ -33,16 +33,17 @@ Result<std::unique_ptr<NodeDirectory>> LoopbackClient::open_node_directory(
 }
 
 // The kernel checks no permission for a name in the system namespace.
-std::future<Result<void>> LoopbackClient::start_locking_inode(uint64_t node_id) {
+InodeLockCall LoopbackClient::start_locking_inode(uint64_t node_id) {
   NodeThread* thread = node_threads_.try_acquire_thread();
   if (thread == nullptr) return {};
-  return thread->start_last_task([node_id](const NodeThread::State& state) -> Result<void> {
+  auto call = thread->start_last_task([node_id](const NodeThread::State& state) -> Result<void> {
     const FileDescriptor root = TRY(state.mount.open_root());
     const std::string path =
         fmt::format("/proc/thread-self/fd/{}/{}", root.get(), make_node_path(node_id));
     removexattr(path.c_str(), "system.poolfs.lock");
     return {};
   });
+  return {std::move(call), thread->get_thread_id()};
 }
 
 std::function<Result<FileDescriptor>()> LoopbackClient::make_mount_opener() const {

@@ -6,6 +6,11 @@
 
 namespace poolfs::fuse {
 
+struct InodeLockCall {
+  std::future<Result<void>> result{};
+  uint32_t thread_id = 0;
+};
+
 // The other errors of a LoopbackClient say that no path leads to the mount, or that the file has
 // been freed.
 inline bool is_wait_error(const Error& error) {
@@ -43,7 +48,7 @@ class LoopbackClient {
   Result<std::unique_ptr<NodeDirectory>> open_node_directory(const std::stop_token& stop_token);
   // Starts a call that takes the kernel's lock of a regular file, and holds it during a REMOVEXATTR
   // request. The result is ready once that call has ended, and invalid if no thread is available.
-  std::future<Result<void>> start_locking_inode(uint64_t node_id);
+  InodeLockCall start_locking_inode(uint64_t node_id);
   // Returns a function for an UnsharedFilesThread, which sends no request. Its descriptor keeps the
   // superblock alive, and makes `umount` fail unless the daemon has a private mount.
   std::function<Result<FileDescriptor>()> make_mount_opener() const;

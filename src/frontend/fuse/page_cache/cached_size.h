@@ -100,6 +100,9 @@ class CachedSize {
     ++change_count_;
   }
 
+  // For a time at which no append is in progress.
+  void forget_superseded_sizes() { superseded_.reset(); }
+
   // For a reply whose size the kernel takes in any case.
   void truncate_to(uint64_t size, bool is_write_possible) {
     supersede(size);

@@ -154,7 +154,7 @@ void FileCache::confirm_zeroing(FileNode& file, File& source, const Caller& call
     return;
   }
   DeadlockTimer timer = client_.start_timer(caller.stop_token, kZeroingTimeout);
-  auto inode_lock = client_.start_locking_inode(file.node_id);
+  auto inode_lock = client_.start_locking_inode(file.node_id).result;
   const uint32_t serial_number = source.get_initial_attributes().serial_number;
   for (ExponentialBackoff<std::chrono::microseconds> backoff(100us, 10ms);
        inode_lock.valid() &&

@@ -238,8 +238,8 @@ class FileCache {
   Result<bool> run_refresh(FileNode& file, const std::optional<Attributes>& expected,
                            const std::stop_token& stop_token, std::chrono::milliseconds timeout);
   // These need the file's `refresh_mutex`. `old_sizes` spans the sizes that the kernel has had.
-  Result<void> repeat_lookup(FileNode& file, NodeDirectory& directory,
-                             const std::stop_token& stop_token, DeadlockTimer& timer);
+  Result<void> repeat_lookup(FileNode& file, NodeDirectory& directory, bool may_resize,
+                             DeadlockTimer& timer);
   Result<void> wait_for_invalidations(FileNode& file, DeadlockTimer& timer);
   Result<uint64_t> drop_padded_pages(FileNode& file, ByteRange old_sizes, DeadlockTimer& timer);
   Result<bool> attempt_lookup(FileNode& file, NodeDirectory& directory, DeadlockTimer& timer,

@@ -12,9 +12,12 @@
 //    grows by a notification, which truncates nothing, and a local shrink waits for the READ.
 // 6. The daemon does not learn when the truncation for another LOOKUP has ended, and even a closed
 //    file can be mapped by then. So such a reply repeats the kernel's size.
+// 7. An append holds the inode's lock, and a positioned write can have the same request. So the
+//    refresh of an open file first tries for that lock, and with it forgets the former sizes.
 #include "common/bits.h"
 #include "common/exponential_backoff.h"
 #include "common/thread/interruptible_sleep.h"
+#include "frontend/caller/thread_status.h"
 #include "frontend/file_status.h"
 #include "frontend/fuse/page_cache/file_cache.h"
 #include "frontend/fuse/protocol/notification.h"
@@ -49,6 +52,18 @@ bool is_status_equal(const CachedStatus& cached, const Attributes& attributes) {
          cached.change_time.tv_nsec == expected.st_ctim.tv_nsec;
 }
 
+// Returns once `call` has the inode's lock, waits for it or has ended.
+Result<void> wait_for_lock_attempt(const FileNode& file, const InodeLockCall& call,
+                                   DeadlockTimer& timer) {
+  for (ExponentialBackoff<std::chrono::microseconds> backoff(20us, 1ms);
+       call.result.valid() &&
+       call.result.wait_for(backoff.take_delay()) != std::future_status::ready &&
+       file.idle_inode_lock_count == 0 && !is_thread_sleeping_uninterruptibly(call.thread_id);) {
+    TRY(timer.check_expiry());
+  }
+  return {};
+}
+
 ByteRange include_size(ByteRange sizes, uint64_t size) {
   const uint64_t start = std::min(sizes.offset, size);
   return {start, std::max(sizes.get_end(), size) - start};
@@ -74,8 +89,10 @@ uint64_t FileCache::report_attributes(FileNode& file, Attributes attributes, uin
                                can_refresh_ && file.has_known_permissions(attributes));
   const CachedSize cached = file.copy_size();
   const bool may_resize = !cached.is_exactly(attributes.size) || cached.has_pending_extension();
-  if (may_resize && may_have_pages && file.refresh_thread_id.load() != thread_id &&
-      discard_reply()) {
+  // The call that takes the inode's lock for a refresh first looks the file up.
+  const bool may_precede_inode_lock = file.handle_count > 0 && client_.is_own_thread(thread_id);
+  if (may_resize && (may_have_pages || may_precede_inode_lock) &&
+      file.refresh_thread_id.load() != thread_id && discard_reply()) {
     return attributes.size;
   }
   // The refresh repeats its lookup, as after any overlap with a write.
@@ -242,7 +259,8 @@ Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attribut
     if (expected && file.has_current_attributes(*expected)) return {};
     const auto directory = open_node_directory(stop_token);
     if (!directory) return tl::make_unexpected(directory.error());
-    return repeat_lookup(file, **directory, stop_token, timer);
+    const bool may_resize = !expected || !file.copy_size().is_exactly(expected->size);
+    return repeat_lookup(file, **directory, may_resize, timer);
   }();
   if (result || !is_wait_error(result.error())) return result.has_value();
   if (result.error().code != ETIMEDOUT) return tl::make_unexpected(result.error());
@@ -252,22 +270,31 @@ Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attribut
 
 // The inode's lock keeps out the writes, truncations and links that would overlap the next lookup.
 // The refresh does not wait for that lock, since a request that needs the refresh may hold it.
-Result<void> FileCache::repeat_lookup(FileNode& file, NodeDirectory& directory,
-                                      const std::stop_token& stop_token, DeadlockTimer& timer) {
+Result<void> FileCache::repeat_lookup(FileNode& file, NodeDirectory& directory, bool may_resize,
+                                      DeadlockTimer& timer) {
+  const std::stop_token& stop_token = timer.get_stop_token();
   const CachedSize old_size = file.copy_size();
   const uint64_t old_end = old_size.get_current_lower_bound();
   ByteRange old_sizes{old_end, old_size.get_upper_bound() - old_end};
-  std::future<Result<void>> inode_lock;
+  InodeLockCall inode_lock;
+  const auto start_locking = [&] {
+    if (!inode_lock.result.valid()) inode_lock = client_.start_locking_inode(file.node_id);
+  };
+  if (may_resize && file.handle_count > 0 && file.idle_inode_lock_count == 0) {
+    start_locking();
+    TRY(wait_for_lock_attempt(file, inode_lock, timer));
+  }
   DeadlockTimer lock_timer = client_.start_timer(stop_token);
   for (ExponentialBackoff<std::chrono::microseconds> backoff(50us, 10ms);
        !TRY(attempt_lookup(file, directory, timer, old_sizes));) {
-    if (!inode_lock.valid()) inode_lock = client_.start_locking_inode(file.node_id);
+    start_locking();
     sleep_unless_stopped(backoff.take_delay(), stop_token);
     TRY(timer.check_expiry());
     // If that call has ended or stays blocked, another than the forced reply's has had the lock.
     if (const Result<void> wait = lock_timer.check_expiry();
         (!wait && wait.error().code == ETIMEDOUT) ||
-        (inode_lock.valid() && inode_lock.wait_for(0s) == std::future_status::ready)) {
+        (inode_lock.result.valid() &&
+         inode_lock.result.wait_for(0s) == std::future_status::ready)) {
       file.confirm_all_replies();
     }
   }
@@ -315,6 +342,10 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, NodeDirectory& directory,
     return attempt_extension(file, directory, timer, old_sizes, initial_size.get_change_count());
   }
   const uint64_t change_count = file.copy_size().get_change_count();
+  const auto excludes_appends = [&] {
+    return file.idle_inode_lock_count > 0 || file.handle_count == 0;
+  };
+  const bool excluded_appends = excludes_appends();
   uint64_t min_size = 0;
   file.update_size([&](const CachedSize& size) {
     min_size = std::max(file.max_refresh_size.load(), size.get_current_lower_bound());
@@ -343,7 +374,9 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, NodeDirectory& directory,
   file.confirm_permissions(reported);
   file.update_size([&](CachedSize& size) {
     // The lookup of the refresh is one change.
-    if (size.get_change_count() == change_count + 1) size.supersede(cached.size);
+    if (size.get_change_count() != change_count + 1) return;
+    size.supersede(cached.size);
+    if (excluded_appends && excludes_appends()) size.forget_superseded_sizes();
   });
   return true;
 }
