@@ -406,7 +406,7 @@ Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size) {
 std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_failed) {
   if (has_write_failed && is_io_uring_worker(thread_id)) return false;
   return classify_system_call(thread_id, [=](const SystemCall& call) -> std::optional<bool> {
-    if (call.number == SYS_ftruncate) return true;
+    if (call.number == SYS_ftruncate || call.number == SYS_truncate) return true;
     if (call.number == SYS_io_submit || (has_write_failed && call.number == SYS_io_uring_enter)) {
       return false;
     }

@@ -63,8 +63,9 @@ bool is_thread_blocked_in_resize(uint32_t thread_id, uint32_t stat_inode_number,
                                  std::chrono::milliseconds timeout);
 // True if a recent io_uring submission truncates a file to `size`.
 Result<bool> has_truncation_submission(uint32_t thread_id, uint64_t size);
-// After a failed asynchronous write, the kernel sends the SETATTR of ftruncate() to its cached
-// size. `has_write_failed` says that this thread has had such a write.
+// True in truncate() and ftruncate(). After a failed asynchronous write, the kernel sends the
+// SETATTR of ftruncate() to its cached size. `has_write_failed` says that this thread has had such
+// a write.
 std::optional<bool> is_thread_truncating(uint32_t thread_id, bool has_write_failed);
 // An OPEN lacks O_TRUNC, which a SETATTR applies after it. False if the daemon cannot tell.
 bool is_thread_opening_with_truncation(uint32_t thread_id);

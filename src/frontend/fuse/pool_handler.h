@@ -161,6 +161,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // inode_requests.cc
   Reply get_attributes(const RequestContext& context);
+  void prepare_lookup_reply(const RequestContext& context, FileNode& file,
+                            const Attributes& attributes);
   Result<bool> prepare_status_reply(const RequestContext& context, FileNode& file,
                                     const Attributes& attributes, bool has_handle);
   Result<void> repair_path(const RequestContext& context, DentryMirror::Version version = {});

@@ -117,6 +117,26 @@ Result<bool> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
   return result.map([] { return false; });
 }
 
+// The reply to a LOOKUP gives the kernel no new size, so this refreshes what its call needs.
+void PoolHandler::prepare_lookup_reply(const RequestContext& context, FileNode& file,
+                                       const Attributes& attributes) {
+  if (attributes.is_immutable || is_own_request(context)) return;
+  const uint32_t thread_id = context.request.header.pid;
+  // truncate() compares RLIMIT_FSIZE with the kernel's size, and sends no other request before
+  // that. Other calls may hold the root's lock, which a refresh needs for its hidden directory.
+  const auto needs_size = [&] {
+    if (has_kernel_permissions_ || file.handle_count > 0 ||
+        file.copy_size().is_exactly(attributes.size)) {
+      return false;
+    }
+    context.request.prepare_wait();
+    return is_thread_truncating(thread_id, false).value_or(node_directory_lookup_count_ > 0);
+  };
+  // An error of the LOOKUP would remove the kernel's entry.
+  if (needs_size())
+    std::ignore = file_cache_.refresh_attributes(file, attributes, context.request.prepare_wait);
+}
+
 // The caller may go on to "..". Not even a LOOKUP as the thread's previous request proves that the
 // directory's path is current: it can belong to an earlier call, such as an open with O_PATH.
 Result<void> PoolHandler::repair_path(const RequestContext& context,

@@ -93,6 +93,7 @@ Attributes PoolHandler::report_lookup(const RequestContext& context, uint64_t no
                                       Attributes attributes) {
   if (!S_ISREG(attributes.mode) || attributes.is_sealed) return attributes;
   if (const auto file = nodes_.find_file(node_id)) {
+    prepare_lookup_reply(context, *file, attributes);
     attributes.size =
         file_cache_.report_attributes(*file, attributes, context.request.header.pid,
                                       context.start_time, context.request.prepare_wait, true);
