@@ -36,4 +36,23 @@
 
 **Cost.** `statx` with `AT_STATX_DONT_SYNC` gives a closed file's old size until a `stat` or `open` on that host. The first `open` of a resized file that finds no path to the mount gets ESTALE, and the kernel repeats it.
 
-**What remains.** By reading, a LOOKUP still gives a size if no path leads to the mount. It also does if the file has a new mode or owner or has had several links, and the kernel's size is not known exactly, as between the reply to a local extension and its application.
+## The second fix was incomplete too
+
+**Who found it.** A reading of it. A LOOKUP still gave a size if the kernel's size was not known exactly, and the file had a new mode or owner or several links. The size is unknown after any local extension, until the writing thread's next request.
+
+**How it showed.** A script that extends the file just before the fault zeroed a confirmed record in its first round.
+
+**Wrong guess.** The first version of that script passed without any fix. It let the other host append, like the earlier scripts, but the lookup of a larger size did not wait for the locked page on the test machine's build of Linux 7.3. A smaller size does wait. So the earlier scripts cannot fail on that kernel, and the new ones shorten the file.
+
+**Fix.** Such a reply is now always discarded. The permissions and the link count reach the kernel by a refresh just before it.
+
+- The refresh needs the root's lock if the kernel has evicted the hidden directory. An `unlink` or rename in the root then waits 2 s, once.
+- The permission check of `link` no longer skips its refresh if the size is unknown. If that refresh times out, the check gives ESTALE, and the kernel repeats the call.
+- A reply whose request was aborted is discarded too.
+
+**Also found: a refresh that is abandoned.** A refresh marks the bytes that its truncation may zero, but only while it waits for its lookup. After SIGKILL or a timeout, the lookup went on without those marks, and a killed `stat` zeroed a record.
+The lookup now keeps a token with its size until it has ended, and each READ marks the bytes from the smallest such size on. The first version still failed: it took the larger of the old and the new size, which is wrong for a file that has shrunk.
+
+**Tests.** `lookup_after_local_append_zeroes_appended_data.py` and `stat_of_shortened_file_zeroes_appended_data.py`, in `tests/regressions/mount/`. No test covers the list above.
+
+**What remains.** A daemon that can make no call on its own mount can refresh nothing, so its replies still give the size. That needs a daemon without root and without user namespaces, whose mount is detached or covered.

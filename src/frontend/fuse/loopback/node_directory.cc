@@ -28,8 +28,9 @@ Result<std::unique_ptr<NodeDirectory>> NodeDirectory::open(NodeThreadPool& threa
   return directory;
 }
 
-Result<CachedStatus> NodeDirectory::look_up_node(uint64_t node_id, DeadlockTimer& timer) {
-  const auto get_status = [node_id](const State& state) {
+Result<CachedStatus> NodeDirectory::look_up_node(uint64_t node_id, DeadlockTimer& timer,
+                                                 const std::shared_ptr<void>& token) {
+  const auto get_status = [node_id, token](const State& state) {
     return get_cached_status(state.directory, make_node_name(node_id));
   };
   const struct statx status = TRY(thread_.run_task(get_status, timer));

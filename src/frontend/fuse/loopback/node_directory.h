@@ -18,8 +18,10 @@ class NodeDirectory {
   static Result<std::unique_ptr<NodeDirectory>> open(NodeThreadPool& threads, DeadlockTimer& timer);
 
   uint32_t get_thread_id() const { return thread_.get_thread_id(); }
-  // Has the kernel look up the node, and returns what the kernel then caches.
-  Result<CachedStatus> look_up_node(uint64_t node_id, DeadlockTimer& timer);
+  // Has the kernel look up the node, and returns what the kernel then caches. The call keeps
+  // `token` until it has ended, which can follow a failure of the wait.
+  Result<CachedStatus> look_up_node(uint64_t node_id, DeadlockTimer& timer,
+                                    const std::shared_ptr<void>& token = nullptr);
   // These wait neither for the lock of the file nor for a page that is being read. The first
   // opens the file that the others use.
   Result<void> open_file(uint64_t node_id, DeadlockTimer& timer);

@@ -31,6 +31,8 @@ class CachedSize {
     return offset - std::min(offset, superseded_.value_or(current_).merge(current_).high);
   }
   bool is_exactly(uint64_t size) const { return current_.low == size && current_.high == size; }
+  // True if the kernel is known to have get_latest().
+  bool is_known() const { return is_exactly(latest_) && !has_pending_extension_; }
   // Whether a request in progress may have been computed from `size`.
   bool is_possible(uint64_t size) const {
     return current_.contains(size) || (superseded_ && superseded_->contains(size));

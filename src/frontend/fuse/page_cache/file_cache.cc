@@ -181,7 +181,7 @@ Result<size_t> FileCache::read_mapped_pages(FileNode& file, File& source, const 
                                             const InitialSize& initial_size) {
   file.fault_index = ++fault_count_;
   const uint64_t visible_size = std::min(std::max(initial_size.applied, initial_size.lower_bound),
-                                         file.min_refresh_size.load());
+                                         file.find_pending_truncation());
   TRY(write_retained_pages(file, caller));
   const size_t size = TRY(file.mapping->read_pages(caller, offset, buffer, visible_size, &source));
   const uint64_t end = offset + size;

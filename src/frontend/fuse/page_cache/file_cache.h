@@ -118,6 +118,9 @@ class FileCache {
   uint64_t report_attributes(FileNode& file, Attributes attributes, uint32_t thread_id,
                              TimePoint start_time, const PrepareWait& prepare_wait,
                              bool is_size_unused = false);
+  // True if report_attributes() would discard the reply to a LOOKUP only for its size, although
+  // link() and unlink() need its permissions or link count.
+  static bool would_withhold_permissions(FileNode& file, const Attributes& attributes);
   // Precedes a truncation to `size`. After its reply, the kernel would wait for the page of a READ
   // that waits for another host, and accept no other size meanwhile. An extension does not wait:
   // the kernel would then zero the bytes that the READ has delivered beyond the old size.

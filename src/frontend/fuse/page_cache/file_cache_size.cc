@@ -11,7 +11,8 @@
 // 5. That truncation waits for the page of a READ, which may wait for a paused host. So such a file
 //    grows by a notification, which truncates nothing, and a local shrink waits for the READ.
 // 6. The daemon does not learn when the truncation for another LOOKUP has ended, and even a closed
-//    file can be mapped by then. So such a reply repeats the kernel's size.
+//    file can be mapped by then. So such a reply repeats the kernel's size, or is discarded if
+//    that size is unknown.
 // 7. An append holds the inode's lock, and a positioned write can have the same request. So the
 //    refresh of an open file first tries for that lock, and with it forgets the former sizes.
 #include "common/bits.h"
@@ -100,22 +101,27 @@ uint64_t FileCache::report_attributes(FileNode& file, Attributes attributes, uin
       file.has_pages()) {
     discard_reply();
   }
-  // Without `lock`, a refresh could take the old size for a later one. An immutable file takes no
-  // store, and its readers depend on the size of each reply.
-  const bool should_keep_size = may_resize && is_size_unused && lock && lock->owns_lock() &&
-                                can_refresh_ && !attributes.is_immutable;
+  // An immutable file takes no store, and its readers depend on the size of each reply.
+  const bool should_keep_size = may_resize && is_size_unused && can_refresh_ &&
+                                !attributes.is_immutable &&
+                                file.refresh_thread_id.load() != thread_id;
   file.is_size_withheld = should_keep_size;
-  if (should_keep_size && cached.is_exactly(cached.get_latest()) &&
-      !cached.has_pending_extension()) {
+  // Without `lock`, a refresh could take the old size for a later one.
+  if (should_keep_size && cached.is_known() && lock && lock->owns_lock()) {
     attributes.size = cached.get_latest();
-  } else if (should_keep_size && file.has_known_permissions(attributes) &&
-             attributes.link_count == 1 && !file.has_had_several_links()) {
+  } else if (should_keep_size) {
     // The size is recorded even so: a kernel that evicts the inode meanwhile takes any reply.
     discard_reply();
   }
   file.set_attributes(attributes);
   file.update_size([&](CachedSize& size) { size.add_report(attributes.size, start_time); });
   return attributes.size;
+}
+
+bool FileCache::would_withhold_permissions(FileNode& file, const Attributes& attributes) {
+  return !file.copy_size().is_known() && !has_open_pages(file) &&
+         (!file.has_known_permissions(attributes) || attributes.link_count > 1 ||
+          file.has_had_several_links());
 }
 
 Result<void> FileCache::wait_for_blocked_read(FileNode& file, uint64_t size,
@@ -352,8 +358,11 @@ Result<bool> FileCache::attempt_lookup(FileNode& file, NodeDirectory& directory,
     file.min_refresh_size = min_size;
   });
   file.refresh_thread_id = directory.get_thread_id();
-  const Result<CachedStatus> lookup = directory.look_up_node(file.node_id, timer);
+  const auto truncation_size = std::make_shared<uint64_t>();
+  const Result<CachedStatus> lookup = directory.look_up_node(file.node_id, timer, truncation_size);
   file.refresh_thread_id = std::nullopt;
+  *truncation_size = min_size = file.min_refresh_size;
+  if (!lookup) file.add_abandoned_lookup(truncation_size);
   {
     // The truncation may have zeroed the data of a local extension.
     Result<MutexLock> lock;

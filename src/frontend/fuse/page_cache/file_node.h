@@ -212,6 +212,24 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     if (size_.get_latest() < old_size) ++shrink_count;
   }
 
+  // For the lookup of a refresh whose wait has ended. Until `size` expires, the kernel may still
+  // truncate the pages at that size.
+  void add_abandoned_lookup(const std::shared_ptr<uint64_t>& size) {
+    const std::scoped_lock lock(cache_mutex_);
+    std::erase_if(abandoned_lookup_sizes_, [](const auto& element) { return element.expired(); });
+    abandoned_lookup_sizes_.push_back(size);
+  }
+
+  // Returns the smallest size at which the lookup of a refresh may still truncate the pages.
+  uint64_t find_pending_truncation() {
+    uint64_t min_size = min_refresh_size;
+    const std::scoped_lock lock(cache_mutex_);
+    for (const std::weak_ptr<uint64_t>& element : abandoned_lookup_sizes_) {
+      if (const auto size = element.lock()) min_size = std::min(min_size, *size);
+    }
+    return min_size;
+  }
+
   // Turns the file's `attributes` into those for the reply to the lookup of a refresh.
   void limit_refresh_size(Attributes& attributes) {
     const CachedSize cached = copy_size();
@@ -219,6 +237,11 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
     has_lookup_outdated_size = max_refresh_size < limit && limit < attributes.size;
     if (attributes.size <= limit) record_size_source(attributes);
     attributes.size = std::min(attributes.size, limit);
+    // The file may have shrunk. UINT64_MAX means that the refresh has ended, or can have no pages.
+    for (uint64_t size = min_refresh_size;
+         attributes.size < size && size != UINT64_MAX &&
+         !min_refresh_size.compare_exchange_weak(size, attributes.size);) {
+    }
   }
 
   bool has_invalidations() const { return was_paged && *invalidation_count > 0; }
@@ -408,6 +431,7 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   uint32_t zeroing_thread_id_ = 0;
   ContentState content_state_{inode};
   std::vector<ByteRange> local_changes_;
+  std::vector<std::weak_ptr<uint64_t>> abandoned_lookup_sizes_;
   std::vector<std::weak_ptr<File>> lock_holders_;
   std::vector<std::pair<uint32_t, std::weak_ptr<WriterMark>>> writer_marks_;
 };

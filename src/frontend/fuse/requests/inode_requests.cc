@@ -87,6 +87,10 @@ Result<bool> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
   const PrepareWait& prepare_wait = context.request.prepare_wait;
   HeldLock held_lock = HeldLock::kNone;
   std::optional<IdleInodeLock> inode_lock;
+  // True if the reply itself can give link() the permissions, with the size that the kernel has.
+  const auto can_use_reply = [&] {
+    return held_lock == HeldLock::kDirectory && file.copy_size().is_known();
+  };
   if (!file.has_current_attributes(attributes)) {
     prepare_wait();
     // Only lseek() sends the handle of a file with direct I/O, and it holds the inode's lock.
@@ -101,7 +105,7 @@ Result<bool> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
     }
     if (held_lock == HeldLock::kDirectory && file.has_current_permissions(attributes)) return true;
     // A refresh would wait for the root's lock, to look up its hidden directory.
-    if (held_lock == HeldLock::kDirectory && node_directory_lookup_count_ == 0 &&
+    if (can_use_reply() && node_directory_lookup_count_ == 0 &&
         threads_.access_record(thread_id, std::mem_fn(&ThreadRecord::lookup_parent_id)) ==
             FUSE_ROOT_ID) {
       return true;
@@ -113,7 +117,7 @@ Result<bool> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
           ? file_cache_.synchronize_file(file, attributes, prepare_wait)
           : file_cache_.refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
   // Likewise if link() has locked the root, and the hidden directory's FORGET was still queued.
-  if (!result && result.error().code == ESTALE && held_lock == HeldLock::kDirectory) return true;
+  if (!result && result.error().code == ESTALE && can_use_reply()) return true;
   return result.map([] { return false; });
 }
 
@@ -122,6 +126,7 @@ void PoolHandler::prepare_lookup_reply(const RequestContext& context, FileNode& 
                                        const Attributes& attributes) {
   if (attributes.is_immutable || is_own_request(context)) return;
   const uint32_t thread_id = context.request.header.pid;
+  file.confirm_replies(thread_id);
   // truncate() compares RLIMIT_FSIZE with the kernel's size, and sends no other request before
   // that. Other calls may hold the root's lock, which a refresh needs for its hidden directory.
   const auto needs_size = [&] {
@@ -133,7 +138,7 @@ void PoolHandler::prepare_lookup_reply(const RequestContext& context, FileNode& 
     return is_thread_truncating(thread_id, false).value_or(node_directory_lookup_count_ > 0);
   };
   // An error of the LOOKUP would remove the kernel's entry.
-  if (needs_size())
+  if (FileCache::would_withhold_permissions(file, attributes) || needs_size())
     std::ignore = file_cache_.refresh_attributes(file, attributes, context.request.prepare_wait);
 }
 
