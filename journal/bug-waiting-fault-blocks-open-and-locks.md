@@ -44,7 +44,8 @@ while lookups whose replies the kernel drops show when the size has arrived. Unl
 - The waiting thread [keeps the superblock alive](bug-unmount-waits-for-paused-host.md).
 - The READ waits for nothing new, so the deadlocks of the first attempt cannot form.
 
-**Cost.** Each size within the waiting page keeps a thread until the READ ends, and a mount has at most 256 of them. A shortening truncation beside a waiting fault takes effect after the wait instead of before.
+**Cost.** Each size within the waiting page keeps a thread until the READ ends, and a mount has at most 4,096 of them, one for each size within a page. With the first limit of 256, the 257th append blocked the lock requests.
+That did not recur on a build of Linux 7.3 whose lookups [do not wait for a larger size](bug-lookup-beside-first-fault-zeroes-appended-data.md), so only the number of waiting threads showed the effect of the new limit there. A shortening truncation beside a waiting fault takes effect after the wait instead of before.
 On a mapped pool SIGKILL does not end that wait, as it did not end the one in the kernel. With 100 notifications and a truncation waiting, SIGTERM and SIGKILL both ended the daemon, on both transports.
 
 **Measured.** Two hosts stored into one mapping for 35 s while a third appended under `flock`, beside `stat`, `lseek`, `chmod` and `fallocate`, and in some runs pauses and truncations. Five runs each, on both
@@ -57,7 +58,7 @@ With pauses, the longest wait for the lock was still about one pause; its holder
 |---|---|
 | The file shrinks into or below the waiting page | Only `truncate_pagecache` or a short READ of the new last page lowers the size |
 | A local `write`, extending truncation or extending `fallocate` waits for that page | It holds the inode's lock |
-| The READ arrives while a lookup with a new size is on its way, or 256 notifications wait | That lookup blocks, and its late truncation forbids a larger size |
+| The READ arrives while a lookup with a new size is on its way, or 4,096 notifications wait | That lookup blocks, and its late truncation forbids a larger size |
 
-**Test.** In `mount/`: `waiting_fault_blocks_invalidation`, `append_beside_waiting_fault_blocks_calls` and `waiting_truncation_blocks_locks`. `waiting_fault_blocks_open_and_locks`, which shrinks the file, is an expected failure.
-So is `many_appends_beside_waiting_fault_block_locks`, from independent testing under faults, in which the 257th append blocks the lock requests (2 of 2 runs). That testing also saw the case of `fallocate`.
+**Test.** In `mount/`: `waiting_fault_blocks_invalidation`, `append_beside_waiting_fault_blocks_calls`, `many_appends_beside_waiting_fault_block_locks` and `waiting_truncation_blocks_locks`. `waiting_fault_blocks_open_and_locks`, which shrinks the file, is an expected failure.
+Independent testing under faults also saw the case of `fallocate`.

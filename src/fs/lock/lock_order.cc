@@ -12,6 +12,7 @@ namespace {
 // entry is treated as the last in the queue.
 constexpr size_t kMaxQueueEntryCount = 512;
 constexpr uint8_t kMaxDoublingCount = 10;
+constexpr uint8_t kMaxMappingDoublingCount = 4;
 
 class GrantAttempt {
  public:
@@ -91,10 +92,10 @@ class GrantAttempt {
     entry->state = LockState::kWaiting;
     const std::optional<LockEntry> previous = std::exchange(waiter.holder_when_overtaken, holder);
     const bool has_new_holder = holder && previous && !is_held_by_requester(*holder, *previous);
-    if ((has_new_holder || entry->kind == LockKind::kMapping) &&
-        entry->close_sequence < kMaxDoublingCount) {
-      ++entry->close_sequence;
-    }
+    const bool should_double = entry->kind == LockKind::kMapping
+                                   ? entry->close_sequence < kMaxMappingDoublingCount
+                                   : has_new_holder && entry->close_sequence < kMaxDoublingCount;
+    if (should_double) ++entry->close_sequence;
   }
 
   Result<void> update_waiter(WaiterState& waiter) {

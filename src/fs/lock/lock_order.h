@@ -14,9 +14,9 @@
 //    entry doubles its timeout whenever it is overtaken behind another holder than the previous
 //    time. The doubled timeout applies only while a held lock blocks the entry.
 // 4. A host that hands over a mapping lock requests it again at once, and would overtake a slow
-// host
-//    for ever. So such an entry doubles its timeout at each reset, which a paused host does not
-//    make, and the doubled timeout also applies while the lock is free.
+//    host for ever. So such an entry doubles its timeout at each reset, and the doubled timeout
+//    also applies while the lock is free. A host that is paused repeatedly resets its entry too,
+//    so the doubling ends at 4 s.
 #pragma once
 
 #include <chrono>

@@ -126,7 +126,7 @@ TEST_P(LockQueueTest, MappingWaiterCostsOneTimeoutThatDoublesAtEachReset) {
   ASSERT_OK(MountSupport::claim_mapping(*first_file_, {}));
   LockQueue slow_queue(*second_file_);
   slow_queue.add_waiter(10, *second_file_, {.type = kExclusive, .owner = 10}, LockKind::kMapping);
-  for (const int expected_count : {1, 2, 4}) {
+  for (const int expected_count : {1, 2, 4, 8, 16, 16}) {
     EXPECT_THAT(advance_queue(slow_queue), IsEmpty());
     first_file_.reset();
     first_file_ = REQUIRE(first_.open("file", O_RDWR));

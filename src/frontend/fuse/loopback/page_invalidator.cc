@@ -17,8 +17,9 @@
 namespace poolfs::fuse {
 namespace {
 
-// Each extension into a waiting page keeps its thread until that page's READ ends.
-constexpr uint32_t kMaxExtensionCount = 256;
+// Each extension into a waiting page keeps its thread until that page's READ ends. The limit allows
+// one for each size within a page.
+constexpr uint32_t kMaxExtensionCount = kBlockSize;
 constexpr std::chrono::microseconds kExtensionPollInterval{200};
 
 }  // namespace
