@@ -1,7 +1,7 @@
 """Checks that the test which a defect patch names passes without the defect, and fails with it.
 
 A patch starts with a description and the lines "Target: <CMake target>" and "Test: <CTest name>".
-A test that times out has caught its defect only if the patch also has the line "Symptom: hang".
+A test that times out before any assertion has failed has not caught its defect.
 Only the objects that depend on a patched file are compiled, into build/defects/PATCH/. They are
 linked with the other objects of build/release. JOBS limits the parallel processes.
 """
@@ -25,8 +25,6 @@ BUILD_DIRECTORY = ROOT / "build/release"
 OUTPUT_DIRECTORY = ROOT / "build/defects"
 JOB_COUNT = int(os.environ.get("JOBS") or len(os.sched_getaffinity(0)))
 TEST_TIMEOUT_SECONDS = 600
-# An expected hang must last this many seconds, plus 5 times the test's time without the defect.
-MIN_HANG_SECONDS = 45
 RUN_ISOLATED = str(ROOT / "tests/support/run-isolated")
 # The patched copy of src/ is always new, and ccache would distrust its headers.
 CCACHE = ["env", f"CCACHE_BASEDIR={ROOT}",
@@ -48,7 +46,6 @@ class Defect:
         self.text = path.read_text()
         self.target: str = re.findall(r"^Target: (.*)", self.text, re.M)[0]
         self.test_name: str = re.findall(r"^Test: (.*)", self.text, re.M)[0]
-        self.should_hang = "Symptom: hang" in self.text.splitlines()
         self.files = {ROOT / name for name in re.findall(r"^--- a/(\S+)", self.text, re.M)}
         self.directory = OUTPUT_DIRECTORY / self.name
 
@@ -99,7 +96,6 @@ class ReleaseBuild:
             block.partition(":")[0]: {Path(os.path.normpath(BUILD_DIRECTORY / name))
                                       for name in re.findall(r"^ +(.*src/.*)", block, re.M)}
             for block in run_build_command("ninja", "-t", "deps").split("\n\n")}
-        self.test_seconds: dict[str, float] = {}
         # CTest's commands have the form "run-isolated ... --timeout SECONDS PROGRAM ARGUMENT...".
         self.test_commands: dict[str, list[str]] = {
             test["name"]: test["command"][test["command"].index("--timeout") + 2:]
@@ -121,8 +117,7 @@ class ReleaseBuild:
                    if defect.files & self.sources_by_object.get(path, set())
                    and any(self.is_linked(path, target) for target in targets)]
         # A header has up to a hundred dependents, and optimization doubles their compile time.
-        # A test that is merely slow must not look like an expected hang.
-        options = ["-w", "-g0"] + (["-O0"] if len(objects) > 10 and not defect.should_hang else [])
+        options = ["-w", "-g0"] + (["-O0"] if len(objects) > 10 else [])
 
         def compile_object(path: str) -> str:
             command = [argument.replace(f"{ROOT}/src", f"{defect.directory}/src")
@@ -147,24 +142,23 @@ class ReleaseBuild:
             sys.exit(f"{defect.name}.patch: there is no test {defect.test_name}")
         program, *arguments = self.test_commands[defect.test_name]
         environment = {**os.environ, "POOLFS_BINARY": str(BUILD_DIRECTORY / "poolfs")}
-        timeout = TEST_TIMEOUT_SECONDS
         if has_defect:
             program, environment["POOLFS_BINARY"] = self.build_defect(defect)
             # The evidence of an intended failure is removed with the build.
             environment["FAILURE_DIRECTORY"] = str(defect.directory)
-            if defect.should_hang:
-                timeout = MIN_HANG_SECONDS + round(5 * self.test_seconds[defect.test_name])
+            # A test can hang after its first failed assertion.
+            environment["GTEST_BREAK_ON_FAILURE"] = "1"
         log_path = defect.get_log_path(has_defect)
         with job_slots, log_path.open("w") as log:
             start_time = time.monotonic()
             status = subprocess.run(
-                ["timeout", "--signal=KILL", str(timeout + 10), RUN_ISOLATED, "--name", defect.name,
-                 "--timeout", str(timeout), program, *arguments], cwd=OUTPUT_DIRECTORY,
-                env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log).returncode
-            duration = time.monotonic() - start_time
-        self.test_seconds.setdefault(defect.test_name, duration)
+                ["timeout", "--signal=KILL", str(TEST_TIMEOUT_SECONDS + 10), RUN_ISOLATED,
+                 "--name", defect.name, "--timeout", str(TEST_TIMEOUT_SECONDS), program,
+                 *arguments], cwd=OUTPUT_DIRECTORY, env=environment, stdin=subprocess.DEVNULL,
+                stdout=log, stderr=log).returncode
+            has_timed_out = time.monotonic() - start_time >= TEST_TIMEOUT_SECONDS
         shutil.rmtree(defect.directory, ignore_errors=True)
-        if duration >= timeout:
+        if has_timed_out and b": Failure\n" not in log_path.read_bytes():
             return Outcome.TIMED_OUT
         if status in (126, 127):
             return Outcome.NOT_STARTED
@@ -201,7 +195,7 @@ def main() -> int:
 
     def check_with_defect(defect: Defect) -> bool:
         outcome = build.run_test(defect, has_defect=True)
-        if outcome == Outcome.FAILED or (outcome == Outcome.TIMED_OUT and defect.should_hang):
+        if outcome == Outcome.FAILED:
             print(f"caught  {defect.name:48} {defect.test_name}\n", end="", flush=True)
             return True
         report_failure(defect, True, outcome)
