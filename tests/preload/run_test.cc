@@ -15,12 +15,13 @@ run::CallCounts get_call_counts(const Path& mount) {
   return run::get_call_counts(open_file(mount, O_RDONLY).get()).value();
 }
 
-// The open of an existing file counts too, although the daemon leaves it to the mount.
 uint64_t count_served_calls(const Path& mount, Operation operation) {
-  run::CallCounts counts = get_call_counts(mount);
-  return counts.get_count(CallRoute::kChannel, operation) +
-         (operation == Operation::kCheckAbsence ? counts.get_count(CallRoute::kFallback, operation)
-                                                : 0);
+  return get_call_counts(mount).get_count(CallRoute::kChannel, operation);
+}
+
+// The daemon leaves the open of an existing file to the mount.
+uint64_t count_declined_opens(const Path& mount) {
+  return get_call_counts(mount).get_count(CallRoute::kFallback, Operation::kCheckAbsence);
 }
 
 class RunTest : public MountTest {
@@ -57,10 +58,12 @@ class RunTest : public MountTest {
     }
   }
 
-  // The daemon gets a call for the open of each sample file, which shows that the process is
-  // attached.
+  // The daemon must serve the open of a missing file, and decline that of an existing file, for
+  // each sample. That shows that the process is attached.
   void check_samples(const std::string& name, uint64_t sample_count) {
+    const uint64_t declined_count = count_declined_opens(mount_);
     check_scenario(name, {{Operation::kCheckAbsence, sample_count}});
+    EXPECT_GE(count_declined_opens(mount_), declined_count + sample_count) << name;
   }
 
   TestCluster* cluster_ = nullptr;
@@ -78,7 +81,7 @@ TEST_P(RunTest, ServesPaths) {
   check_scenario("invalid_paths", {{Operation::kCheckAccess, 1}});
 }
 
-TEST_P(RunTest, ServesDescriptorsAndStreams) {
+TEST_P(RunTest, ServesOnlyMissesOfOpenAndFopen) {
   check_samples("transfers", 6);
   check_samples("streams", 5);
 }

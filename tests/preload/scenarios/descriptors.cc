@@ -88,8 +88,10 @@ SCENARIO(removed_directory) {
   PRINT(mkdir(get_path("directory"), 0777));
   close(create_sample("directory/sample"));
   const int first_fd = PRINT(openat(open(get_path("directory"), O_RDONLY), "sample", O_RDONLY));
+  PRINT(open(get_path("directory/missing"), O_RDONLY));
   PRINT(chdir(get_path("directory")));
   const int second_fd = PRINT(open("sample", O_RDONLY));
+  PRINT(open("missing", O_RDONLY));
   PRINT(unlink("sample"));
   PRINT(rmdir(get_path("directory")));
   puts(static_cast<char*>(mmap(nullptr, 10, PROT_READ, MAP_PRIVATE, first_fd, 0)));
@@ -254,6 +256,7 @@ SCENARIO(signal_handlers) {
   static const int kSharedFd = create_sample();
   static std::atomic<int> error_count = 0;
   static const char* const kPath = get_path("sample");
+  static const char* const kMissingPath = get_path("missing");
   signal(SIGALRM, [](int) {
     const int fd = open(kPath, O_RDONLY);
     char byte = 0;
@@ -263,6 +266,7 @@ SCENARIO(signal_handlers) {
   for (int round = 0; round < 800; ++round) {
     const itimerval timer{{}, {0, 1 + round % 50}};
     setitimer(ITIMER_REAL, &timer, nullptr);
+    if (open(kMissingPath, O_RDONLY) >= 0) ++error_count;
     const int fd = open(kPath, O_RDONLY);
     if (round % 16 == 15 && fchown(fd, -1, -1) != 0) ++error_count;
     for (const int source_fd : {fd, kSharedFd}) {

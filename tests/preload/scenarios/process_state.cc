@@ -27,6 +27,7 @@ void execute_scenario(const char* name) {
 }
 
 SCENARIO(try_calls) {
+  PRINT(open(get_path("missing"), O_RDONLY));
   close(PRINT(open(get_path("sample"), O_RDONLY)));
   PRINT(access(get_path("sample"), W_OK));
   if (struct stat status{}; PRINT(stat(get_path("sample"), &status)) == 0) print_status(status);
@@ -43,6 +44,7 @@ SCENARIO(change_mounts) {
   PRINT(umount(get_path("source")));
   PRINT(mount(get_path(".."), "/mnt", nullptr, MS_BIND, nullptr));
   PRINT(access(get_path("source"), F_OK));  // Reloads the mount table.
+  PRINT(open("/mnt/scenario/source/missing", O_RDONLY));
   const char* path = "/mnt/scenario/source/sample";
   const int earlier_fd = open(path, O_RDONLY);
   PRINT(umount("/mnt"));

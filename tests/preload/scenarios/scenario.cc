@@ -55,6 +55,7 @@ void print_descriptor_path(int fd) {
 }
 
 int create_sample(const char* name, int extra_flags) {
+  PRINT(open(get_path("missing"), O_RDONLY));
   const int output_fd = PRINT(creat(get_path(name), 0666));
   PRINT(write(output_fd, "0123456789", 10));
   close(output_fd);

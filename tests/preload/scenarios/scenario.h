@@ -22,7 +22,8 @@ void print_descriptor(int fd);
 // Prints the target of /proc/self/fd/`fd`.
 void print_descriptor_path(int fd);
 void print_status(const struct stat& status);
-// Creates `name` with the content "0123456789". Returns an O_RDONLY descriptor at offset 2.
+// Opens a missing file, which the library serves. Then creates `name` with the content
+// "0123456789", and returns an O_RDONLY descriptor at offset 2.
 int create_sample(const char* name = "sample", int extra_flags = 0);
 // Prints the wait status.
 void wait_for_child(pid_t pid);

@@ -90,12 +90,14 @@ SCENARIO(relative_paths) {
   PRINT(mkdir(get_path("other"), 0777));
   const int directory_fd = PRINT(open(get_path("."), O_PATH));
   const int fd = PRINT(openat(directory_fd, "sample", O_RDONLY));
+  PRINT(openat(directory_fd, "missing", O_RDONLY));
   close(directory_fd);
   PRINT(open(get_path("other"), O_RDONLY) == directory_fd);
   PRINT(faccessat(directory_fd, "sample", F_OK, 0));
   PRINT(faccessat(directory_fd, "../sample", F_OK, 0));
   PRINT(chdir(get_path(".")));
   const int second_fd = PRINT(open("sample", O_RDONLY));
+  PRINT(open("missing", O_RDONLY));
   PRINT(chdir("other"));
   PRINT(access("sample", F_OK));
   PRINT(faccessat(fd, "sample", F_OK, 0));
@@ -159,6 +161,9 @@ SCENARIO(transfers) {
 }
 
 SCENARIO(streams) {
+  for (const char* mode : {"r", "rb", "re", "rt"})
+    PRINT(fopen(get_path("missing"), mode) != nullptr ? 0 : -1);
+  PRINT(std::ifstream(get_path("missing")).is_open());
   std::string pattern = get_path("XXXXXX.tmp");
   FILE* stream = fdopen(PRINT(mkstemps(pattern.data(), 4)), "wb");
   PRINT(fprintf(stream, "%9000s", "text"));
