@@ -30,4 +30,4 @@ This fix also removed the open in advance, which [was a mistake](bug-cut-off-unp
 - It lacks `CAP_DAC_READ_SEARCH`, and either [may not read the directory](bug-default-permissions-block-handover.md), or no path leads there and the
   opening thread has ended or cannot be traced.
 
-Only root still opens in the outage. Any other daemon now [opens before it answers the OPENDIR](private-mount.md), which ends the second case.
+The open in the outage is gone. A remote host now [opens before it answers the OPENDIR](private-mount.md), which ends both cases.

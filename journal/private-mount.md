@@ -15,8 +15,9 @@ One wrong answer remained, in that first second, and five failures. Three of tho
 
 1. **A private mount.** A daemon that is not root starts a child in new user and mount namespaces, which copies the mount with `open_tree`. The child shares the descriptor table, so it needs no socket.
    The copy keeps the superblock alive. The daemon closes it once its mount table lacks the mount and no handle is open.
-2. **Root opens a directory by its file handle**, when it needs the proxy lock. That takes neither a path nor the pool.
-3. **Every other daemon opens it before it answers the OPENDIR.** So does root without `CAP_DAC_READ_SEARCH`, as in a container. If a remote host cannot, the open fails.
+2. **A remote host opens each directory before it answers the OPENDIR.** If it cannot, the open fails. Root does so by a file handle, in a private mount that it closes at the unmount.
+   An open by handle expires the directory's entry, so a pinned directory is opened by its cached path.
+3. **On a mapped pool, root opens a directory only when it needs the proxy lock.** Every other daemon opens it before the reply, and so does root without `CAP_DAC_READ_SEARCH`.
 4. **The descriptor is in the main table.** Only the open can wait for the daemon's own reply, so only the open needs a thread with its own table, which passes the descriptor over a socket.
    `flock` is then a plain call, which cannot be queued behind a call that waits for the pool. The lock of an outage is the same lock with a second reason.
 
@@ -24,22 +25,24 @@ One wrong answer remained, in that first second, and five failures. Three of tho
 
 | Option | Outcome |
 |---|---|
-| Every remote host opens at each OPENDIR, by the path in the pool | Not built. It costs two lookups in the pool and one through the kernel for each component, and root a copy of the mount. Root gains nothing from it |
+| Root opens by handle only in the outage, and the handler answers that thread without the pool | The first version. It added nothing to root's OPENDIR, but [needs a free request thread](bug-daemon-at-thread-limit-grants-directory-flock.md) |
+| Each open finds the path in the pool | Not built. It costs two lookups in the pool and one through the kernel for each component |
+| Root copies the mount for each open | 749 to 864 µs at depth 2, against 241 to 250 without the open, and 1,057 to 1,590 against 365 to 392 at depth 6 |
 | The walk is answered without the pool | Not built. Each such reply follows an invalidation, which also makes the kernel drop other callers' replies, so their permission checks could use an old mode |
 | The hidden directory, as for files | A lookup there would move the directory's only entry, and change `getcwd` |
-| Only daemons without file handles open, by the names that the OPENDIR has just verified | Chosen |
+| One lasting private mount. Root uses a handle, and others the names that the OPENDIR has just verified. The daemon's own OPENDIR does not access the pool | Chosen |
 
-Median time of `open` of a directory in µs, for 600 calls in each of three alternating runs. The server was on loopback, and the machine had a load of about 100 on 32 cores.
+Median time of `open` of a directory in µs, for 600 calls in each of three alternating runs. The server was on loopback, and the machine had a load of 50 to 100 on 32 cores.
 
 | Pool and daemon | Depth 2, 19255a7 | Now | Depth 6, 19255a7 | Now |
 |---|---|---|---|---|
-| Remote, root | 429, 227, 262 | 250, 235, 220 | 350, 384, 368 | 370, 409, 408 |
+| Remote, root | 228, 171, 227 | 357, 313, 266 | 373, 321, 493 | 534, 469, 359 |
 | Mapped, root | 42, 45, 49 | 44, 48, 42 | 87, 88, 85 | 96, 84, 83 |
 | Remote, not root | 318, 238, 224 | 431, 543, 410 | 368, 386, 358 | 899, 769, 745 |
 | Mapped, not root | 41, 41, 41 | 138, 134, 184 | 86, 85, 80 | 235, 246, 224 |
 
-Root's OPENDIR makes the same calls as before. Another daemon pays only for the first handle of a directory.
-A mapped host pays too, since the directory may lose its name or its read permission before another host asks for it.
+Only the first handle of a directory pays. Root adds no round trip to the server, unless the kernel checks permissions.
+A mapped host that is not root pays too, since the directory may lose its name or its read permission before another host asks for it.
 
 ## What it costs elsewhere
 
@@ -49,7 +52,13 @@ A mapped host pays too, since the directory may lose its name or its read permis
 - **A remote host that is not root fails more opens of a directory that is being moved.** The kernel can give a program a node that [no path leads to](bug-unprivileged-daemon-fails-listing-of-moved-directory.md).
   The lock in the pool used to suffice for that open, but it does not in an outage. `unprivileged_daemon_fails_listing_of_moved_directory --remote` now gave ESTALE after 369 moves, and 19255a7 passed it. On a mapped pool it passes.
   Making lookups prefer that node again was rejected, since it [takes the path from programs in the other node](bug-claimed-directory-gives-enoent.md). An open after the reply was rejected, since it leaves an interval with two holders.
+- The daemon of a remote pool ends a moment after `umount` returns, when it has noticed the change of its mount table. A paused one keeps the superblock until it resumes.
 - A private mount does not follow `remount,rw`, so short calls use the mount itself while it has a path.
+
+## A wrong assumption
+
+The daemon's own descriptor was taken to cause no request but its release, and so had no handle. But if a program is opening a directory by its file handle, the kernel's entry is not connected yet.
+The daemon's open by handle then lists the parent to find the name (`reconnect_path`), and that READDIR crashed the daemon. `FileHandleTest.HandleOfADirectorySurvivesEvictionAndAMove/tcp_dev` showed it.
 
 ## Tests
 

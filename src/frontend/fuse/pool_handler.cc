@@ -104,7 +104,7 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       is_remote_(file_system.is_remote()),
       nodes_(root),
       shortcuts_(nodes_, directories_, threads_, mount),
-      client_(mount,
+      client_(mount, DirectoryLocks::opens_every_directory(file_system),
               [&file_system](const std::stop_token& stop_token) {
                 return MountSupport::get_directory_rename_version(file_system,
                                                                   {.stop_token = stop_token})
@@ -163,8 +163,6 @@ Reply PoolHandler::handle_request(Request& request) {
   // consume the state that the call's LOOKUP has left for the next one.
   if (header.opcode == FUSE_GETXATTR && is_unsupported_attribute_query(request))
     return make_error(EOPNOTSUPP);
-  if (client_.get_directory_opener().is_outage_thread(header.pid))
-    return answer_outage_thread(request);
   const UrgentScope urgent_scope(holds_directory_lock(header.opcode));
   RequestContext context{request, make_caller(request), nodes_.get_info(header.nodeid),
                          CachedSize::Clock::now(), paths_.get_known_version()};

@@ -215,7 +215,6 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // directory_requests.cc
   Reply open_directory(const RequestContext& context);
-  Reply answer_outage_thread(Request& request);
   Reply read_directory(const RequestContext& context);
 
   // lock_requests.cc

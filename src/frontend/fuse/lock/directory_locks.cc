@@ -90,7 +90,7 @@ Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber 
   if (!directory.file) directory.file = TRY(file_system_.open(caller, inode, O_PATH));
   if (directory.has_proxy_lock) return {};
   TRY(reopen_if_broken(directory, caller));
-  if (!DirectoryOpener::can_open_any_node() && !directory.proxy_lock.has_descriptor())
+  if (opens_every_directory(file_system_) && !directory.proxy_lock.has_descriptor())
     TRY(open_before_reply(directory, {.stop_token = prepare_wait()}));
   if (!directory.has_pool_lock && !directory.queue) {
     const auto is_held = LockQueue::try_lock_in_order(
@@ -190,9 +190,9 @@ Result<void> DirectoryLocks::reopen_if_broken(Directory& directory, const Caller
 Result<void> DirectoryLocks::open_at_path(Directory& directory, const DirectoryPath& path,
                                           const Caller& caller) {
   const auto waiting_scope = set_scoped_flag(directory.is_waiting_for_kernel);
-  const DirectoryOpener::Target target{directory.node_id,
-                                       directory.file->get_initial_attributes().serial_number,
-                                       directory.opener_thread_id};
+  const Attributes& attributes = directory.file->get_initial_attributes();
+  const DirectoryOpener::Target target{directory.node_id, attributes.serial_number,
+                                       attributes.is_pinned, directory.opener_thread_id};
   DeadlockTimer timer = client_.start_timer(caller.stop_token);
   directory.proxy_lock.set_descriptor(
       TRY(client_.get_directory_opener().open_directory(target, path, timer)));
@@ -339,10 +339,9 @@ DirectoryLocks::DirectoryList DirectoryLocks::copy_directories() {
 }
 
 // The table's mutex keeps a lock from outlasting release_if_unused().
-void DirectoryLocks::take_outage_lock(Directory& directory, FileDescriptor descriptor) {
+void DirectoryLocks::take_outage_lock(Directory& directory) {
   const std::scoped_lock lock(mutex_);
   if (directory.handle_count == 0) return;
-  directory.proxy_lock.set_descriptor(std::move(descriptor));
   // After a failure, the next round tries again.
   std::ignore = directory.proxy_lock.try_lock(kOutage);
 }
@@ -350,21 +349,12 @@ void DirectoryLocks::take_outage_lock(Directory& directory, FileDescriptor descr
 void DirectoryLocks::run_outage_locking(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-outage");
   const auto max_age = MountSupport::get_lease(file_system_) / 2;
-  DirectoryOpener& opener = client_.get_directory_opener();
   while (sleep_unless_stopped(kHoldTime, stop_token)) {
-    bool has_opened = false;
     for (const auto& directory : copy_directories()) {
       if (Clock::now() < directory->confirmation_time.load() + max_age) continue;
       directory->is_lease_unconfirmed = true;
-      FileDescriptor descriptor;
-      if (!directory->proxy_lock.has_descriptor() && !is_unused(*directory)) {
-        has_opened = true;
-        if (auto opened = opener.open_without_pool(directory->node_id, stop_token))
-          descriptor = std::move(*opened);
-      }
-      take_outage_lock(*directory, std::move(descriptor));
+      take_outage_lock(*directory);
     }
-    if (has_opened) opener.end_outage_opens();
   }
 }
 

@@ -28,12 +28,17 @@ namespace poolfs::fuse {
 // 6. Once no poll has confirmed its lock for half a lease, a remote host takes its proxy lock too.
 //    It keeps that until it has the lock in the pool and current pages, and no other host is about
 //    to expire it.
-// 7. So a remote host must get the proxy lock's descriptor without the pool and without a path. A
-//    daemon that cannot open any node on demand opens it before it answers the OPENDIR.
+// 7. An open by the daemon needs a request thread, and in an outage each of those may be waiting.
+//    So a remote host opens the proxy lock's descriptor before it answers the OPENDIR. So does a
+//    daemon that needs a path, which the directory can lose.
 class DirectoryLocks {
  public:
   DirectoryLocks(FileSystem& file_system, LoopbackClient& client, DentryMirror& mirror,
                  DentryRevalidator& paths, FileCache& file_cache);
+
+  static bool opens_every_directory(const FileSystem& file_system) {
+    return file_system.is_remote() || !DirectoryOpener::can_open_any_node();
+  }
 
   // Never waits for another host. Fails with ENOLCK if this host cannot keep the invariants.
   Result<void> add_handle(uint64_t node_id, InodeNumber inode, uint32_t thread_id,
@@ -91,7 +96,7 @@ class DirectoryLocks {
   void wake_polling_thread();
   DirectoryList copy_directories();
   void run_polling(const std::stop_token& stop_token);
-  void take_outage_lock(Directory& directory, FileDescriptor descriptor);
+  void take_outage_lock(Directory& directory);
   // Has a thread of its own, since a poll waits in an outage.
   void run_outage_locking(const std::stop_token& stop_token);
 

@@ -64,7 +64,7 @@ bool ProxyLock::has_descriptor() const {
 
 void ProxyLock::set_descriptor(FileDescriptor descriptor) {
   const std::scoped_lock lock(mutex_);
-  if (!descriptor_.is_valid()) descriptor_ = std::move(descriptor);
+  descriptor_ = std::move(descriptor);
 }
 
 FileDescriptor ProxyLock::take_descriptor() {

@@ -20,7 +20,6 @@ class ProxyLock {
   ~ProxyLock();
 
   bool has_descriptor() const;
-  // Keeps an earlier descriptor.
   void set_descriptor(FileDescriptor descriptor);
   // Releases the lock for all reasons.
   FileDescriptor take_descriptor();

@@ -35,14 +35,23 @@ Result<FileDescriptor> open_node(int start, uint64_t node_id) {
   return node;
 }
 
-Result<FileDescriptor> open_target(const LoopbackMount& mount, FileDescriptor start,
+Result<FileDescriptor> open_target(const LoopbackMount& mount, const FileDescriptor& start,
                                    std::span<const std::string> path,
                                    const DirectoryOpener::Target& target) {
-  if (can_open_file_handles()) return open_node(start.get(), target.node_id);
-  const FileDescriptor directory = TRY(mount.open_descendant(std::move(start), path));
-  if (TRY(get_cached_status(directory.get())).stx_ino != target.serial_number)
-    return make_error(ESTALE);
-  return open_node(directory.get(), target.node_id);
+  const auto open_path = [&]() -> Result<FileDescriptor> {
+    const FileDescriptor directory =
+        TRY(mount.open_descendant(FileDescriptor(dup(start.get())), path));
+    if (TRY(get_cached_status(directory.get())).stx_ino != target.serial_number)
+      return make_error(ESTALE);
+    return open_node(directory.get(), target.node_id);
+  };
+  if (!can_open_file_handles()) return open_path();
+  // An open by handle expires the directory's entry (fuse_get_dentry). The kernel must keep that of
+  // a pinned directory, through which programs reach sealed files in an outage.
+  if (target.is_pinned) {
+    if (Result<FileDescriptor> directory = open_path()) return directory;
+  }
+  return open_node(start.get(), target.node_id);
 }
 
 // Tries each end of `path`, from the directory of each link and from its ancestors.
@@ -55,8 +64,7 @@ std::optional<FileDescriptor> search_directories(const LoopbackMount& mount,
     for (auto start = mount.open_child(AT_FDCWD, link, 0); start;
          start = mount.open_child(start->get(), "..")) {
       for (size_t name_count = 0; name_count <= path.size(); ++name_count) {
-        auto directory =
-            open_target(mount, FileDescriptor(dup(start->get())), path.last(name_count), target);
+        auto directory = open_target(mount, *start, path.last(name_count), target);
         if (directory) return std::move(*directory);
       }
       // This follows the attempts, since two nodes of a directory have the same st_ino.
@@ -71,19 +79,13 @@ std::optional<FileDescriptor> search_directories(const LoopbackMount& mount,
 
 bool DirectoryOpener::can_open_any_node() { return geteuid() == 0 && can_open_file_handles(); }
 
-DirectoryOpener::DirectoryOpener(const LoopbackMount& mount, NodeThreadPool& threads)
-    : device_number_(mount.device_number),
-      threads_(threads),
-      outage_thread_(can_open_file_handles() ? NodeThread::create("fuse-offline", mount)
-                                             : nullptr) {}
-
 Result<FileDescriptor> DirectoryOpener::open_directory(const Target& target,
                                                        const DirectoryPath& path,
                                                        DeadlockTimer& timer) {
   NodeThreadLease thread(*TRY(threads_.acquire_thread(timer)));
   const auto open_from_root = [=](State& state) -> Result<void> {
-    FileDescriptor root = TRY(state.mount.open_lasting_root());
-    state.file = TRY(open_target(state.mount, std::move(root), path, target)).release();
+    const FileDescriptor root = TRY(state.mount.open_lasting_root());
+    state.file = TRY(open_target(state.mount, root, path, target)).release();
     return {};
   };
   const Result<void> result = thread.run_task(open_from_root, timer);
@@ -100,26 +102,6 @@ Result<FileDescriptor> DirectoryOpener::open_directory(const Target& target,
   };
   TRY(thread.run_task(open_from_links, timer));
   return thread.take_file();
-}
-
-// Has no timeout, since a DeadlockTimer needs the pool.
-Result<FileDescriptor> DirectoryOpener::open_without_pool(uint64_t node_id,
-                                                          const std::stop_token& stop_token) {
-  if (!outage_thread_) return make_error(EPERM);
-  auto result = outage_thread_->start_task([node_id](State& state) -> Result<void> {
-    if (state.directory < 0) state.directory = TRY(state.mount.open_lasting_root()).release();
-    state.file = TRY(open_node(state.directory, node_id)).release();
-    return {};
-  });
-  while (result.wait_for(DeadlockTimer::kInterval) != std::future_status::ready) {
-    if (stop_token.stop_requested()) return make_error(EINTR);
-  }
-  TRY(result.get());
-  return outage_thread_->take_file();
-}
-
-void DirectoryOpener::end_outage_opens() {
-  if (outage_thread_) outage_thread_->start_release();
 }
 
 }  // namespace poolfs::fuse

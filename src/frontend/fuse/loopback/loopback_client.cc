@@ -8,9 +8,10 @@
 
 namespace poolfs::fuse {
 
-LoopbackClient::LoopbackClient(const KernelMount& mount, ProbePool probe_pool)
+LoopbackClient::LoopbackClient(const KernelMount& mount, bool needs_private_mount,
+                               ProbePool probe_pool)
     : probe_pool_(std::move(probe_pool)),
-      private_mount_(mount, !DirectoryOpener::can_open_any_node()),
+      private_mount_(mount, needs_private_mount),
       mount_{mount.get_mount_point(), mount.get_device_number(), mount.get_device(),
              private_mount_.get_root_link()} {}
 

@@ -25,7 +25,7 @@ class LoopbackClient {
  public:
   static constexpr std::chrono::seconds kTimeout{2};
 
-  LoopbackClient(const KernelMount& mount, ProbePool probe_pool);
+  LoopbackClient(const KernelMount& mount, bool needs_private_mount, ProbePool probe_pool);
   LoopbackClient(const LoopbackClient&) = delete;
   LoopbackClient& operator=(const LoopbackClient&) = delete;
 
@@ -131,7 +131,7 @@ class LoopbackClient {
   UnsharedFilesThread eviction_thread_{"fuse-evict", -1};
   std::optional<UnsharedFilesThread> shrinking_thread_;
   NodeThreadPool node_threads_{mount_};
-  DirectoryOpener directory_opener_{mount_, node_threads_};
+  DirectoryOpener directory_opener_{mount_.device_number, node_threads_};
 };
 
 }  // namespace poolfs::fuse

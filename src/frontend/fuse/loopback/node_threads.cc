@@ -9,13 +9,12 @@
 
 namespace poolfs::fuse {
 
-std::unique_ptr<NodeThread> NodeThread::create(const char* name, const LoopbackMount& mount) try {
+std::unique_ptr<NodeThread> NodeThread::create(const LoopbackMount& mount) try {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) return nullptr;
   const FileDescriptor sender(sockets[0]);
   FileDescriptor receiver(sockets[1]);
-  std::unique_ptr<NodeThread> thread(
-      new NodeThread(name, mount, sender.get(), std::move(receiver)));
+  std::unique_ptr<NodeThread> thread(new NodeThread(mount, sender.get(), std::move(receiver)));
   // It has inherited the affinity of its creator, which may be bound to one CPU.
   if (cpu_set_t cpus; sched_getaffinity(getpid(), sizeof(cpus), &cpus) == 0) {
     sched_setaffinity(static_cast<pid_t>(thread->get_thread_id()), sizeof(cpus), &cpus);
@@ -25,9 +24,10 @@ std::unique_ptr<NodeThread> NodeThread::create(const char* name, const LoopbackM
   return nullptr;
 }
 
-NodeThread::NodeThread(const char* name, const LoopbackMount& mount, int sender,
-                       FileDescriptor receiver)
-    : state_(new State{mount, sender}), receiver_(std::move(receiver)), thread_(name, sender) {}
+NodeThread::NodeThread(const LoopbackMount& mount, int sender, FileDescriptor receiver)
+    : state_(new State{mount, sender}),
+      receiver_(std::move(receiver)),
+      thread_("fuse-node", sender) {}
 
 std::future<bool> NodeThread::start_release() {
   return start_last_task([](State& state) {
@@ -52,14 +52,17 @@ Result<FileDescriptor> NodeThread::take_file() {
 }
 
 NodeThreadLease::~NodeThreadLease() {
-  const std::future<bool> result = thread_.start_release();
-  if (!is_task_running_) result.wait();
+  if (!has_descriptors_) {
+    thread_.release();
+  } else if (const std::future<bool> result = thread_.start_release(); !is_task_running_) {
+    result.wait();
+  }
 }
 
 NodeThreadPool::NodeThreadPool(LoopbackMount mount) : mount_(std::move(mount)) {
   // These stay, for the time when no other thread can be created.
   for (NodeThread* thread : {try_acquire_thread(), try_acquire_thread()}) {
-    if (thread != nullptr) thread->start_release().wait();
+    if (thread != nullptr) thread->release();
   }
 }
 
@@ -76,7 +79,7 @@ NodeThread* NodeThreadPool::try_acquire_thread() {
   const std::scoped_lock lock(mutex_);
   if (thread_count_ == threads_.size()) return nullptr;
   std::unique_ptr<NodeThread>& thread = threads_[thread_count_];
-  thread = NodeThread::create("fuse-node", mount_);
+  thread = NodeThread::create(mount_);
   if (thread) ++thread_count_;
   return thread.get();
 }

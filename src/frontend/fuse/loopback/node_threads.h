@@ -24,11 +24,13 @@ class NodeThread {
   };
 
   // Returns null if no thread or no socket can be created.
-  static std::unique_ptr<NodeThread> create(const char* name, const LoopbackMount& mount);
+  static std::unique_ptr<NodeThread> create(const LoopbackMount& mount);
 
   uint32_t get_thread_id() const { return thread_.get_thread_id(); }
   // Returns false if the thread is in use. A new thread is.
   bool try_acquire() { return !state_->is_busy.exchange(true); }
+  // No task may be running, and the State must have no descriptor.
+  void release() { state_->is_busy = false; }
   // Closes the descriptors of the state, and ends the use, after the tasks that have been started.
   std::future<bool> start_release();
 
@@ -51,7 +53,7 @@ class NodeThread {
   Result<FileDescriptor> take_file();
 
  private:
-  NodeThread(const char* name, const LoopbackMount& mount, int sender, FileDescriptor receiver);
+  NodeThread(const LoopbackMount& mount, int sender, FileDescriptor receiver);
 
   const std::shared_ptr<State> state_;
   const FileDescriptor receiver_;
@@ -69,7 +71,11 @@ class NodeThreadLease {
   ~NodeThreadLease();
 
   uint32_t get_thread_id() const { return thread_.get_thread_id(); }
-  Result<FileDescriptor> take_file() { return thread_.take_file(); }
+  // The State must have no other descriptor than its file, and no task may follow.
+  Result<FileDescriptor> take_file() {
+    has_descriptors_ = false;
+    return thread_.take_file();
+  }
 
   // The task still runs after `timer` has ended the wait.
   template <typename Task, typename T = std::invoke_result_t<Task, NodeThread::State&>>
@@ -84,6 +90,7 @@ class NodeThreadLease {
  private:
   NodeThread& thread_;
   bool is_task_running_ = false;
+  bool has_descriptors_ = true;
 };
 
 // Thread-safe.

@@ -60,10 +60,10 @@ int clone_mount(int directory, const char* path) {
   return root;
 }
 
-PrivateMount::PrivateMount(const KernelMount& mount, bool is_needed)
-    : device_number_(mount.get_device_number()) {
+PrivateMount::PrivateMount(const KernelMount& mount, bool is_needed) : mount_(mount) {
   if (!is_needed) return;
-  const Result<FileDescriptor> root = clone_mount_in_child(mount);
+  const Result<FileDescriptor> root =
+      geteuid() == 0 ? open_private_mount(mount.get_device()) : clone_mount_in_child(mount);
   if (!root) {
     spdlog::info("the daemon has no private mount, so an unmount can briefly give EBUSY: {}",
                  describe_error(root.error()));
@@ -82,11 +82,14 @@ void PrivateMount::close_after_unmount(const std::function<bool()>& has_open_han
   const FileDescriptor stop_event(eventfd(0, EFD_CLOEXEC));
   const std::stop_callback on_stop(stop_token, [&] { eventfd_write(stop_event.get(), 1); });
   std::array<pollfd, 2> events{{{table.get(), POLLPRI, 0}, {stop_event.get(), POLLIN, 0}}};
-  // The timeout matters only if one of the two descriptors could not be opened.
+  // The timeout covers a descriptor that could not be opened, and a late was_attached().
   constexpr int kTimeoutMilliseconds = 1000;
-  while (!stop_token.stop_requested() && is_in_mount_table(device_number_))
+  while (!stop_token.stop_requested() &&
+         (!mount_.was_attached() || is_in_mount_table(mount_.get_device_number()))) {
     poll(events.data(), events.size(), kTimeoutMilliseconds);
-  while (has_open_handle() && sleep_unless_stopped(kHandlePollInterval, stop_token)) {
+  }
+  while (geteuid() != 0 && has_open_handle() &&
+         sleep_unless_stopped(kHandlePollInterval, stop_token)) {
   }
   // The last close waits for the kernel's notifications, so it must not run on a joined thread.
   owner_thread_->start_task([root = root_] {

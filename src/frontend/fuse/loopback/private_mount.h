@@ -17,21 +17,22 @@ int clone_mount(int directory, const char* path);
 // A detached copy of the mount, for a daemon that needs one often or cannot make one on demand.
 // No unmount and no covering mount affects the copy, and its descriptors do not make `umount` fail.
 //
-// A child process makes the copy at the start, in user and mount namespaces of its own. The copy
-// keeps the superblock alive, so the daemon ends only after close_after_unmount().
+// Unless the daemon is root, a child process makes the copy, in user and mount namespaces of its
+// own. The copy keeps the superblock alive, so the daemon ends only after close_after_unmount().
 class PrivateMount {
  public:
-  // Has no copy unless `is_needed` and the system permits those namespaces.
+  // Has no copy unless `is_needed` and the system permits one. `mount` must outlive this object.
   PrivateMount(const KernelMount& mount, bool is_needed);
 
   // A link in /proc to the root of the copy, or empty. It leads nowhere once the copy is closed.
   const std::string& get_root_link() const { return root_link_; }
-  // Closes the copy once the mount has left the daemon's mount table and no handle is open.
+  // Closes the copy once the mount has left the daemon's mount table. Only root can make
+  // another copy later, so any other daemon also waits until no handle is open.
   void close_after_unmount(const std::function<bool()>& has_open_handle,
                            const std::stop_token& stop_token);
 
  private:
-  const dev_t device_number_;
+  const KernelMount& mount_;
   // Its table has no other descriptor than `root_`, so the link never leads to another file.
   std::optional<UnsharedFilesThread> owner_thread_;
   int root_ = -1;

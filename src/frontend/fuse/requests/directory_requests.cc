@@ -4,8 +4,6 @@
 #include <sys/stat.h>
 
 #include "frontend/fuse/pool_handler.h"
-#include "frontend/fuse/protocol/notification.h"
-#include "frontend/fuse/requests/reply_encoding.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -48,30 +46,14 @@ Reply PoolHandler::open_directory(const RequestContext& context) {
   return context.request.write_reply(reply);
 }
 
-// Lets DirectoryOpener::open_without_pool() open a node that the kernel has. The kernel drops the
-// attributes of a reply that follows an invalidation, and checks its cached mode instead.
-Reply PoolHandler::answer_outage_thread(Request& request) {
-  const uint64_t node_id = request.header.nodeid;
-  switch (request.header.opcode) {
-    case FUSE_GETATTR:
-      TRY(invalidate_attributes(device_, node_id));
-      return write_attributes(request, {.mode = S_IFDIR, .link_count = 1});
-    case FUSE_OPENDIR: {
-      fuse_open_out reply{};
-      reply.fh = HandleTable::kNoHandleId;
-      return request.write_reply(reply);
-    }
-    case FUSE_RELEASEDIR:
-      return 0;
-    default:
-      return make_error(EIO);
-  }
-}
-
 // An offset is an index into the snapshot, which is taken anew at offset 0.
 Reply PoolHandler::read_directory(const RequestContext& context) {
   const auto arguments = context.request.take_arguments<fuse_read_in>();
-  std::optional<DirectorySnapshot>& snapshot = HandleTable::get_handle(arguments.fh).snapshot;
+  // During the daemon's open by handle, the kernel can search a parent for the directory's name.
+  std::optional<DirectorySnapshot> own_snapshot;
+  std::optional<DirectorySnapshot>& snapshot = arguments.fh == HandleTable::kNoHandleId
+                                                   ? own_snapshot
+                                                   : HandleTable::get_handle(arguments.fh).snapshot;
   if (arguments.offset == 0 || !snapshot) {
     snapshot = TRY(file_system_.take_directory_snapshot(context.caller, context.node.inode));
   }

@@ -251,9 +251,10 @@ bool KernelMount::can_attach_beneath() {
 
 Result<void> KernelMount::attach_beneath() {
   const FileDescriptor root = std::move(detached_root_);
-  if (move_mount(root.get(), "", AT_FDCWD, mount_point_.c_str(), kAttachBeneathFlags) == 0)
-    return {};
-  return make_system_error("cannot mount beneath " + mount_point_.native());
+  if (move_mount(root.get(), "", AT_FDCWD, mount_point_.c_str(), kAttachBeneathFlags) != 0)
+    return make_system_error("cannot mount beneath " + mount_point_.native());
+  was_attached_ = true;
+  return {};
 }
 
 std::filesystem::path KernelMount::get_root_path() const {

@@ -86,6 +86,8 @@ class KernelMount {
   std::filesystem::path get_root_path() const;
   // The mount point then leads to this mount as soon as the one on it is unmounted.
   Result<void> attach_beneath();
+  // False between create_detached() and attach_beneath().
+  bool was_attached() const { return was_attached_; }
   // Of the kernel's FUSE protocol. 0 before FUSE_INIT.
   uint32_t get_minor_version() const { return minor_version_; }
   void set_minor_version(uint32_t version) { minor_version_ = version; }
@@ -101,6 +103,7 @@ class KernelMount {
   FileDescriptor device_;
   FileDescriptor detached_root_;
   const dev_t device_number_;
+  std::atomic<bool> was_attached_ = !detached_root_.is_valid();
   bool is_unmounted_ = false;
   std::atomic<uint32_t> minor_version_ = 0;
 };

@@ -49,7 +49,7 @@ struct Handle : std::enable_shared_from_this<Handle> {
 // address, so resolving an ID takes no lock. Thread-safe.
 class HandleTable {
  public:
-  // For an open file description of the daemon that gets no other request than its release.
+  // For an open file description of the daemon, for which it keeps no state.
   static constexpr uint64_t kNoHandleId = 0;
 
   uint64_t add_handle(std::shared_ptr<Handle> owner) {
