@@ -9,7 +9,7 @@
 **Fix.** It takes the device numbers from `mountinfo`, and visits only its own mounts.
 
 **First version.** It took the last line for each path to be the top mount. Independent testing found that a mount which was moved onto a newer one then survived SIGTERM: `operations/moved_mount_above_newer_mount_survives_sigterm`.
-`list_poolfs_mounts()` makes the same assumption, so `mount --replace` refuses such a mount. No fix of that was tried, and `operations/replace_refuses_mount_moved_above_newer_mount` is the expected failure.
+`list_poolfs_mounts()` made the same assumption, so `mount --replace` [refused such a mount](bug-replace-refuses-moved-mount.md).
 
 **Cost.** None.
 

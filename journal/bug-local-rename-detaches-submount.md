@@ -1,4 +1,6 @@
-# A rename on the same host unmounts what is mounted below the directory (partly open)
+# A rename on the same host unmounts what is mounted below the directory
+
+The fix on this page is deleted. Such a rename [now gives EBUSY](submounts-keep-their-names.md), which also ends the cases of the last list, except for a namespace without a visible process.
 
 **Who found it.** Independent testing of the mount.
 
@@ -43,7 +45,7 @@ With a mount, that caller's lookups of the old name take 20 ms each for about 2 
 
 **Test.** In `tests/regressions/mount/`: `local_rename_detaches_mount_of_other_namespace.py` and `local_rename_detaches_submount.py`. `old_directory_name_outlives_rename.py` guards against the first attempt's mistake.
 
-**Still open.**
+**What that fix left open.**
 
 - `RENAME_EXCHANGE` (`mount/local_exchange_detaches_submount.py`). A late revalidation of the moved entry, and a valid one of the entry that now has its name, have the same request and the same stack. Each needs another node.
   The same holds if the old name is created again before a late revalidation is answered (`mount/recreated_name_detaches_submount.py`, after 268 to 2,222 renames). Independent testing found that and the next case, and no fix was tried.

@@ -13,3 +13,5 @@
 **Test.** `tests/regressions/mount/nested_renames_detach_submount.py`.
 
 **What remains,** by reading. An ancestor that another host renames during the scan can still hide the mount.
+
+**Superseded.** Such a rename [now gives EBUSY](submounts-keep-their-names.md). This fix is deleted, and the remaining case is gone with it.

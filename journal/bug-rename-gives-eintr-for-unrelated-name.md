@@ -17,3 +17,5 @@ If both names have one length, the name is recorded only if the kernel has no di
 
 **What remains,** by reading. Before Linux 6.14, with names of one length, an unrelated file that another host removes still gives EINTR for about 2 s.
 The two requests are identical, and ENOENT for the other one would discard a tmpfs.
+
+**Superseded.** Such a rename [now gives EBUSY](submounts-keep-their-names.md). This fix is deleted, and the remaining case is gone with it.

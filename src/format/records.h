@@ -238,7 +238,7 @@ struct LockRecord {
 static_assert(sizeof(LockRecord) == 48 && offsetof(LockRecord, name) == kKeyNameOffset);
 
 // Locks of different kinds never conflict, except kExecution and kWriter of different hosts.
-enum class LockKind : uint8_t { kRecord, kFlock, kMapping, kExecution, kWriter };
+enum class LockKind : uint8_t { kRecord, kFlock, kMapping, kExecution, kWriter, kMount };
 
 enum class LockState : uint8_t {
   kHeld,

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <set>
 
 #include "poolfs/file_system.h"
 
@@ -18,6 +20,12 @@ struct ContentState {
   // The word that every change of the inode writes, and its transaction ID.
   uint64_t word_address = 0;
   uint64_t word_transaction_id = 0;
+};
+
+// The state of MountSupport::update_mount_marks().
+struct MountMarks {
+  // For each directory that may have a mark of this host, the incarnation that has set it.
+  std::map<InodeNumber, uint64_t> incarnations;
 };
 
 // The operations of FileSystem and File that only the FUSE front end needs.
@@ -45,6 +53,12 @@ class MountSupport {
   static Result<bool> confirm_lease(FileSystem& file_system, const Caller& caller);
   // Changes FileSystemOptions::is_read_only for later calls.
   static void set_read_only(FileSystem& file_system, bool is_read_only);
+  // Leaves this host's mount marks on exactly `directories`. Other hosts get EBUSY from renaming or
+  // removing those while this host is live. A repeated call restores what an error or a fence has
+  // left out, and otherwise does not access the pool.
+  static Result<void> update_mount_marks(FileSystem& file_system, const Caller& caller,
+                                         const std::set<InodeNumber>& directories,
+                                         MountMarks& marks);
 
   // From now on, a write, allocation or attribute change through this handle advances `version`
   // if it is the only change since that version. An append at an unknown offset does not.

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "frontend/fuse/dentry_cache/lookup_shortcuts.h"
-#include "frontend/fuse/dentry_cache/mount_monitor.h"
+#include "frontend/fuse/dentry_cache/submount_monitor.h"
 #include "frontend/fuse/lock/closing_tasks.h"
 #include "frontend/fuse/lock/confirmed_locks.h"
 #include "frontend/fuse/lock/directory_locks.h"
@@ -237,7 +237,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   const bool is_remote_;
   NodeTable nodes_;
   DentryMirror directories_{nodes_};
-  MountMonitor mount_monitor_{directories_, mount_.get_device_number()};
+  SubmountMonitor mount_monitor_{file_system_, directories_, mount_.get_device_number()};
   ThreadTable threads_;
   AnonymousLookups anonymous_lookups_;
   LookupShortcuts shortcuts_;

@@ -137,6 +137,11 @@ std::span<const LockEntry> select_record_entries(std::span<const LockEntry> lock
 
 }  // namespace
 
+void prefetch_locks(Context& context, InodeNumber inode) {
+  constexpr char kFirstName = 0;
+  prefetch_unique_entry(context.txn, {RecordKind::kLocks, inode, {&kFirstName, 1}});
+}
+
 Result<LockSet> load_locks(Context& context, InodeNumber inode) {
   LockSet set{inode, std::pmr::vector<TableEntry>(context.txn.get_arena()),
               LockVector(context.txn.get_arena())};

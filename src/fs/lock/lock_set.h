@@ -16,6 +16,8 @@ struct LockSet {
   LockVector locks;
 };
 
+// Lets a remote host fetch what load_locks() needs with its next batch, if `inode` has no locks.
+void prefetch_locks(Context& context, InodeNumber inode);
 Result<LockSet> load_locks(Context& context, InodeNumber inode);
 // `locks` may have up to kLocksPerRecord more entries than `set`. Removes its last queue entries if
 // there is no space for them, so that they never make a request fail.

@@ -8,6 +8,7 @@
 #include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
+#include "fs/lock/mount_marks.h"
 #include "fs/mount_support.h"
 
 namespace poolfs {
@@ -30,12 +31,13 @@ Result<bool> is_ancestor(Context& context, const Side& side, const Side& other) 
   return std::ranges::find(ancestors, side.name.inode) != ancestors.end();
 }
 
-Result<void> check_may_move(const Caller& caller, const Side& side, const Side& other) {
+Result<void> check_may_move(Context& context, const Side& side, const Side& other) {
   if (!side.inode) return {};
   if (side.inode->record.has_flag(kPinned)) return make_error(EBUSY);
+  TRY(check_no_mount_mark(context, *side.inode));
   if (!side.is_directory() || &side.directory == &other.directory) return {};
   // Moving a directory to another parent changes its "..", which needs write permission.
-  TRY(check_permission(caller, *side.inode, W_OK));
+  TRY(check_permission(context.caller, *side.inode, W_OK));
   return check_cache_tree_boundary(*side.inode, side.directory, other.directory);
 }
 
@@ -49,10 +51,10 @@ Result<void> check_rename(Context& context, const Side& source, const Inode& sou
   if (replaces && source.is_directory() != target.is_directory()) {
     return make_error(source.is_directory() ? ENOTDIR : EISDIR);
   }
-  TRY(check_may_move(caller, source, target));
-  if (!replaces) return check_may_move(caller, target, source);
-  return target.is_directory() ? require_removable_directory(context, *target.inode)
-                               : Result<void>();
+  TRY(check_may_move(context, source, target));
+  if (!replaces) return check_may_move(context, target, source);
+  if (target.is_directory()) TRY(require_removable_directory(context, *target.inode));
+  return check_no_mount_mark(context, *target.inode);
 }
 
 // Returns true if the record of `inode`, which is no directory, has changed.
@@ -105,6 +107,7 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
   }
   if (source.name.inode == target.name.inode) return {};
   prefetch_times(context, source_inode);
+  prefetch_mount_marks(context, source_inode);
   if (target.inode) prefetch_link_drop(context, target.name, *target.inode);
   TRY(check_rename(context, source, source_inode, target, mode));
   target.freezes_new_inode =

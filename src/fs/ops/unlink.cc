@@ -4,6 +4,7 @@
 #include "fs/eviction/eviction_mark.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
+#include "fs/lock/mount_marks.h"
 #include "fs/ops/lookup.h"
 #include "fs/transfer_support.h"
 
@@ -23,6 +24,7 @@ Result<Child> find_removable_child(Context& context, const Inode& directory,
   const Inode inode = TRY(load_named_inode(context, name));
   TRY(check_may_remove(context.caller, directory, inode));
   prefetch_link_drop(context, name, inode);
+  prefetch_mount_marks(context, inode);
   return Child{name, inode};
 }
 
@@ -148,6 +150,7 @@ Result<void> FileSystem::unlink_cache_entry(const Caller& caller, InodeNumber pa
                           if (!ignores_use || inode.record.number != condition.inode)
                             return make_error(ErrorKind::kPreconditionFailed);
                           TRY(require_removable_directory(context, inode));
+                          TRY(check_no_mount_mark(context, inode, MarkOwner::kAnyHost));
                           return true;
                         }
                         return ignores_use ? check_same_inode(inode, condition.inode)
@@ -165,6 +168,7 @@ Result<void> FileSystem::remove_directory(const Caller& caller, InodeNumber pare
                         TRY(require_removable_directory(context, inode));
                         if (expected_inode && inode.record.number != *expected_inode)
                           return make_error(ESTALE);
+                        TRY(check_no_mount_mark(context, inode));
                         return true;
                       });
 }

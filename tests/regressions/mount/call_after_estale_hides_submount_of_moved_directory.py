@@ -1,23 +1,34 @@
 #!/usr/bin/env python3
 """Another host removes a directory that a program has opened with O_PATH, so that its fstat() gives
-ESTALE. That host then moves an unrelated directory that has a tmpfs and the program's working
-directory below it. After the program has listed the new path, the tmpfs must be there, and the
-working directory must have that path (MNT4). With --control, another thread calls fstat().
+ESTALE. That host then moves an unrelated directory that has the program's working directory below
+it, which gives EBUSY until a tmpfs below it is unmounted. After the program has listed the new
+path, the working directory must have that path (MNT4). With --control, another thread calls
+fstat().
 """
 import concurrent.futures
 import os
-import subprocess
 
-from posix_harness import get_errno_name, run_test, wait_until, write_file
+from posix_harness import (
+    check_remote_renames,
+    get_errno_name,
+    mount_tmpfs,
+    run_test,
+    wait_until,
+    write_file,
+)
 
 
 def test_move(cluster, is_control):
     first, second = cluster.start_hosts(2)
     for name in ("archive", "removed", "job/scratch"):
         os.makedirs(f"{first}/{name}")
-    subprocess.run(["mount", "-t", "tmpfs", "none", f"{first}/job/scratch"], check=True)
     write_file(f"{first}/job/scratch/file", b"")
+    mount_tmpfs(f"{first}/job/scratch")
     os.chdir(f"{first}/job")
+    if failure := check_remote_renames(
+        f"{second}/job", f"{second}/archive/job", f"{first}/job/scratch"
+    ):
+        return failure
     descriptor = os.open(f"{first}/removed", os.O_PATH)
     os.rmdir(f"{second}/removed")
     with concurrent.futures.ThreadPoolExecutor(1) as executor:

@@ -60,10 +60,15 @@ def test(cluster, is_control):
     if not is_control:
         holder_pid = cluster.start_child(hold_mount)
         wait_until(lambda: shared_state[0] == MOUNTED, 30, "the mount of the tmpfs")
-        if failure := check_refused_renames(
-            f"{first}/name 1000", f"{first}/name 1001", f"/proc/{holder_pid}/root{scratch}"
+        directory, empty_directory = f"{first}/name 1000", f"{first}/renamed"
+        tmpfs_path = f"/proc/{holder_pid}/root{scratch}"
+        for source, target in (
+            (directory, f"{first}/name 1001"),
+            (directory, empty_directory),
+            (empty_directory, scratch),
         ):
-            return failure
+            if failure := check_refused_renames(source, target, tmpfs_path):
+                return failure
         shared_state[0] = CHECKED
         wait_until(lambda: shared_state[0] == UNMOUNTED, 30, "the unmount of the tmpfs")
     for index in range(1000, 1000 + RENAME_COUNT):

@@ -1,14 +1,13 @@
 #!/usr/bin/env python3
 """Two hosts rename empty directories onto one name, and every call succeeds. The second host then
-moves an unrelated directory that has a tmpfs and a working directory of the first host below it.
-After the first host has listed the new path, the tmpfs must be there, and the working directory
-must have that path (MNT4). With --control, the second host renames onto another name.
+moves an unrelated directory that has a working directory of the first host below it, which gives
+EBUSY until a tmpfs below it is unmounted. After the first host has listed the new path, the working
+directory must have that path (MNT4). With --control, the second host renames onto another name.
 """
 import os
-import subprocess
 import time
 
-from posix_harness import run_test, write_file
+from posix_harness import check_remote_renames, mount_tmpfs, run_test, write_file
 
 DURATION, RENAME_COUNT = 8, 200
 
@@ -20,12 +19,15 @@ def publish_directory(root, source, target):
 
 def check_round(first, second, name):
     os.makedirs(f"{first}/{name}/scratch")
-    subprocess.run(["mount", "-t", "tmpfs", "none", f"{first}/{name}/scratch"], check=True)
     write_file(f"{first}/{name}/scratch/file", b"")
+    mount_tmpfs(f"{first}/{name}/scratch")
     os.chdir(f"{first}/{name}")
     for _ in range(RENAME_COUNT):
         publish_directory(first, "first", "current")
-    os.rename(f"{second}/{name}", f"{second}/archive/{name}")
+    source, target = f"{second}/{name}", f"{second}/archive/{name}"
+    if failure := check_remote_renames(source, target, f"{first}/{name}/scratch"):
+        return failure
+    os.rename(source, target)
     path = f"{first}/archive/{name}"
     names = os.listdir(f"{path}/scratch")
     if names != ["file"] or os.getcwd() != path:

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <set>
+#include <thread>
+
+#include "frontend/caller/submounts.h"
+#include "frontend/fuse/dentry_cache/dentry_mirror.h"
+#include "frontend/fuse/protocol/request.h"
+#include "poolfs/file_system.h"
+
+namespace poolfs::fuse {
+
+// Invariant: a directory with a mount at or below it keeps its name.
+//
+// When a LOOKUP of its old name fails, the kernel detaches every mount below a renamed directory.
+// That LOOKUP cannot be told from one that must fail, so the rename is refused: on this host by
+// check_rename(), and on other hosts by the mount marks that a thread of this class keeps current.
+// Thread-safe.
+class SubmountMonitor {
+ public:
+  // A mount point and its ancestors, from the bottom up. The mount point itself is missing if it is
+  // a file or sealed.
+  using MountPath = std::vector<DentryMirror::Link>;
+
+  SubmountMonitor(FileSystem& file_system, DentryMirror& directories, dev_t device_number);
+
+  // Reads the mount tables. Returns no empty path.
+  Result<std::vector<MountPath>> list_mount_paths();
+  // Fails with EBUSY if this host's RENAME would break the invariant.
+  Result<void> check_rename(const BindingKey& source, const BindingKey& target, RenameMode mode,
+                            const PrepareWait& prepare_wait);
+
+ private:
+  void run_updates(const std::stop_token& stop_token);
+  Result<std::set<InodeNumber>> find_directories_to_mark();
+
+  FileSystem& file_system_;
+  DentryMirror& directories_;
+  SubmountScanner scanner_;
+  std::jthread thread_{std::bind_front(&SubmountMonitor::run_updates, this)};
+};
+
+}  // namespace poolfs::fuse
