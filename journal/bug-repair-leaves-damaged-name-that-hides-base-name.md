@@ -14,5 +14,13 @@
 
 **Limit.** A damaged whiteout or name of a subdirectory is only reported, and so are the other damaged names of its directory.
 
-**Still open.** Independent testing found that a damaged name of a renamed base file becomes a whiteout too. That file was unreadable before as well, but its link count is now an error that no repair removes.
-No fix was tried. `operations/repair_removes_intact_base_file_with_damaged_name` is the expected failure.
+## A damaged name of a renamed base file
+
+Independent testing found that such a name became a whiteout too, or was dropped, and that the file's link count was then an error that no repair removed. Excess links were repaired only for overlay inodes.
+
+**Fix.** If the slot belongs to a base entry and the record referred to that entry's inode, the repair writes the name anew. Otherwise it lowers the link count, as for any other file.
+
+**Wrong guess.** The link count alone seemed to identify the first case. But it is the same if the base file was renamed, a new file took its name, and both names are damaged. The old content would then appear under the new file's name.
+So the record's inode number or serial number must be intact as well. If both are damaged, the name is removed.
+
+**Tests.** `operations/repair_removes_intact_base_file_with_damaged_name` and `operations/repair_leaves_link_count_of_renamed_base_file`.

@@ -210,18 +210,16 @@ Result<void> CheckPass::check_inode(InodeNumber number, const InodeSummary& summ
   const bool is_directory = S_ISDIR(record.mode);
   ImageInode base;
   if (is_base_inode(number)) base = TRY(image_.read_inode(connection_, number));
-  const int64_t base_name_count =
-      is_directory && is_base_inode(number) ? 1 : base.attributes.link_count;
+  const int64_t name_count = summary.name_count + get_base_name_count(base);
 
   // A base inode can seem to have more names than links: freeing a removed base directory also
   // frees the whiteouts that hid its entries. `lost_whiteout_count_` checks that the totals agree.
-  const bool has_lost_whiteouts =
-      is_base_inode(number) && summary.name_count + base_name_count > record.link_count;
-  if (has_lost_whiteouts) {
-    lost_whiteout_count_ += summary.name_count + base_name_count - record.link_count;
-  } else if (summary.name_count + base_name_count != record.link_count) {
-    return make_corruption_error("it has {} names, but a link count of {}",
-                                 summary.name_count + base_name_count, record.link_count);
+  if (is_base_inode(number) && name_count > record.link_count) {
+    lost_whiteout_count_ += name_count - record.link_count;
+  } else if (name_count != record.link_count) {
+    if (!is_directory) add_excess_links(number, record.link_count - name_count);
+    return make_corruption_error("it has {} names, but a link count of {}", name_count,
+                                 record.link_count);
   }
   if (!is_directory) return {};
   if (record.has_flag(kDeleting) || record.has_flag(kDeleted)) {

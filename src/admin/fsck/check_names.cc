@@ -88,11 +88,8 @@ Result<void> CheckPass::check_file_links() {
                        describe_object));
     }
     if (name_count == summary.link_count) continue;
-    if (name_count < summary.link_count) {
-      excess_links_.push_back(
-          {summary.number, static_cast<uint32_t>(summary.link_count - name_count)});
-      --unexplained_error_count_;
-    }
+    if (name_count < summary.link_count)
+      add_excess_links(summary.number, summary.link_count - static_cast<int64_t>(name_count));
     const auto error = has_record ? make_corruption_error("it has {} names, but a link count of {}",
                                                           name_count, summary.link_count)
                                   : make_corruption_error(

@@ -137,6 +137,15 @@ class CheckPass {
     return is_base_inode(number) || S_ISDIR(type);
   }
 
+  static int64_t get_base_name_count(const ImageInode& base) {
+    return S_ISDIR(base.attributes.mode) ? 1 : base.attributes.link_count;
+  }
+  // For a file with an error that apply_repair_step() removes.
+  void add_excess_links(InodeNumber inode, int64_t count) {
+    excess_links_.push_back({inode, static_cast<uint32_t>(count)});
+    --unexplained_error_count_;
+  }
+
   // Records a failure with EIO as an error of `describe_object()`, and returns any other.
   template <typename Describer>
   Result<void> record_error(const Result<void>& result, bool is_local,
@@ -185,6 +194,7 @@ class CheckPass {
 
   // plan_repair.cc
   Result<std::vector<DirectoryEntry>> list_base_entries(InodeNumber directory);
+  Result<bool> is_name_of_base_inode(const SlotWord& slot, const DirectoryEntry& entry);
   Result<void> plan_name_drops(std::vector<RepairStep>& steps);
   Result<void> plan_file_drops(std::vector<RepairStep>& steps);
   void plan_unnamed_tree_drops(std::vector<RepairStep>& steps) const;

@@ -52,18 +52,27 @@ Result<void> replace_by_orphan(Context& context, const DamagedOrphan& file) {
 Result<std::string> apply_step(Context& context, const DamagedName& name) {
   Inode directory = TRY(load_directory(context, name.directory));
   const DirectoryShard shard = TRY(enter_shard(context, directory));
-  TRY(add_to_counts(context, shard, -1, 0));
+  const bool is_restored = name.base_inode != kNoInode;
+  if (!is_restored) TRY(add_to_counts(context, shard, -1, 0));
   TableEntry entry = TRY(load_damaged_entry(context, name.slot));
   if (!name.hidden_base_name.empty()) {
     entry.hash = KeyHash::compute(context.layout.get_geometry(),
                                   {RecordKind::kName, name.directory, name.hidden_base_name});
-    Name whiteout{.directory = name.directory,
-                  .entry_name = name.hidden_base_name,
-                  .entry = entry,
-                  .listing_position = name.position};
+    // Without an inode, this is a whiteout.
+    Name replacement{.directory = name.directory,
+                     .entry_name = name.hidden_base_name,
+                     .inode = name.base_inode,
+                     .entry = entry,
+                     .listing_position = name.position};
+    if (is_restored) {
+      const InodeRecord record = TRY(load_inode(context, name.base_inode)).record;
+      replacement.type = record.mode & S_IFMT;
+      replacement.serial_number = record.get_serial_number();
+    }
     TRY(count_record_changes(context, shard, 1, 1));
-    TRY(replace_name_without_log(context, shard, whiteout));
-    return fmt::format("removed the damaged entry {:?} of directory {}", name.hidden_base_name,
+    TRY(replace_name_without_log(context, shard, replacement));
+    return fmt::format("{} the damaged entry {:?} of directory {}",
+                       is_restored ? "restored" : "removed", name.hidden_base_name,
                        to_integer(name.directory));
   }
   TRY(count_record_changes(context, shard, 0, 1));

@@ -12,12 +12,14 @@
 
 namespace poolfs {
 
-// The damaged record in `slot` is a name of a non-directory.
+// The damaged record in `slot` is a name of a non-directory, or of `base_inode`.
 struct DamagedName {
   SlotIndex slot{};
   InodeNumber directory{};
   ListingPosition position;
   std::string hidden_base_name{};  // Empty if the record hides no base entry.
+  // Not kNoInode if the record referred to the inode of that base entry, which gets its name back.
+  InodeNumber base_inode{};
 };
 
 // `name` refers to a non-directory with a damaged inode record or extent node.

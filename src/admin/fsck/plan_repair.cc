@@ -23,6 +23,23 @@ Result<std::vector<DirectoryEntry>> CheckPass::list_base_entries(InodeNumber dir
   return entries;
 }
 
+// True if the damaged name in `slot` referred to the base inode of `entry`, which has the same key.
+// The inode's link count must leave room for that name. That alone would also fit an inode whose
+// new name is damaged too, so one of the record's two references to it must be intact.
+Result<bool> CheckPass::is_name_of_base_inode(const SlotWord& slot, const DirectoryEntry& entry) {
+  const auto summary = inodes_.find(entry.inode);
+  if (summary == inodes_.end() || !summary->second.record) return false;
+  const InodeRecord& inode = *summary->second.record;
+  const Result<ImageInode> base = image_.read_inode(connection_, entry.inode);
+  if (is_corruption(base)) return false;
+  const int64_t base_name_count = get_base_name_count(TRY(base));
+  if (summary->second.name_count + base_name_count > inode.link_count) return false;
+  NameRecord record;
+  TRY(connection_.read_bytes(TRY(RecordReference(slot.word.value).locate(layout_)),
+                             get_writable_bytes(record)));
+  return record.inode == entry.inode || record.serial_number == inode.get_serial_number();
+}
+
 // A damaged name hides the base entry whose key hashes to its slot. The counts of the directory
 // confirm that, and show whether all its damaged names can be dropped: a subdirectory would be
 // missing from its count, and a whiteout would add less to the entry count.
@@ -52,6 +69,10 @@ Result<void> CheckPass::plan_name_drops(std::vector<RepairStep>& steps) {
           continue;
         name.hidden_base_name = entry.name;
         --summary.entry_count;
+        if (TRY(is_name_of_base_inode(slot, entry))) {
+          name.base_inode = entry.inode;
+          continue;
+        }
         summary.subdirectory_count -= S_ISDIR(entry.type) ? 1 : 0;
       }
       names.push_back(name);
