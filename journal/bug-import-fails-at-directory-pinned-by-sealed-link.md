@@ -7,7 +7,7 @@ The import of its export into a new pool with the same `--base` and `--seal` end
 
 **Cause.** `mkfs` had begun to pin `opt/lib`, and `import` ends at a pinned directory that has more permissions than in the stream.
 
-**Fix.** The pin is reverted, which reopens [the bug that it had fixed](bug-seal-of-symlink-leaves-traversed-directory-writable.md).
+**Fix.** The pin is reverted. [A weaker flag](bug-seal-of-symlink-leaves-traversed-directory-writable.md) now protects the link.
 
 **Rejected.** Continuing the import: the files below the directory would become accessible to further users.
 

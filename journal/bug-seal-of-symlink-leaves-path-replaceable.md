@@ -12,4 +12,4 @@
 
 **Tests.** In `regressions/operations`: `seal_of_symlink_chain_leaves_middle_link_writable`, `seal_by_source_path_leaves_symlink_writable` and `seal_of_symlink_leaves_parent_of_linked_target_unpinned`.
 
-Later testing found [a fourth](bug-seal-of-symlink-leaves-traversed-directory-writable.md), which is open.
+Later testing found [a fourth](bug-seal-of-symlink-leaves-traversed-directory-writable.md). Its fix replaces the pins of the third.

@@ -29,11 +29,14 @@ inline constexpr uint64_t kImageChecksumFileFeature = 128 | 256;
 // The file of a replica has a sums file, which an older server would not update. See
 // pool/integrity/page_sums_file.h.
 inline constexpr uint64_t kPageSumsFeature = 1024;
+// The base image has a directory with kImageInodeTraversed, which version 1.1 would rename.
+inline constexpr uint64_t kTraversedDirectoryFeature = 2048;
 inline constexpr uint64_t kHostFeatures = kExtendedRecordsFeature | kPathGuardFeature;
 // The bits of Superblock::features that this program implements.
 inline constexpr uint64_t kSupportedFeatures =
     kStripingFeature | kReplicationFeature | kCheckedReplicaFeature | kMetadataMemberFeature |
-    kPageSumsFeature | kHostFeatures | kChecksumFeature | kImageChecksumFileFeature;
+    kPageSumsFeature | kHostFeatures | kChecksumFeature | kImageChecksumFileFeature |
+    kTraversedDirectoryFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };

@@ -45,6 +45,9 @@ class TransferSupport {
   // the superuser.
   static Result<InodeNumber> find_base_entry(FileSystem& file_system, const Caller& caller,
                                              InodeNumber directory, std::string_view name);
+  // True if `directory` cannot be renamed or removed, since a sealed link resolves through it.
+  static Result<bool> is_traversed(FileSystem& file_system, const Caller& caller,
+                                   InodeNumber directory);
 
   // Changes whenever a whole block of data below the size is overwritten or removed, and sometimes
   // without that. Unlike the content version, it need not change for a link, an append or a write

@@ -41,6 +41,9 @@ static_assert(sizeof(ImageHeader) == 64 && offsetof(ImageHeader, version) == 8 &
 
 inline constexpr uint32_t kImageInodeSealed = 1;
 inline constexpr uint32_t kImageInodePinned = 2;
+// A sealed symbolic link resolves through this directory, or through one below it. It cannot be
+// renamed or removed, but unlike a pinned one it can get another owner or mode.
+inline constexpr uint32_t kImageInodeTraversed = 4;
 
 struct ImageInodeRecord {
   uint32_t mode = 0;

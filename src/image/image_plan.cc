@@ -132,6 +132,16 @@ Result<void> ImagePlan::seal_subtree(const std::filesystem::path& path) {
   return {};
 }
 
+Result<void> ImagePlan::mark_traversed_directories(const std::filesystem::path& path) {
+  for (const uint32_t inode : TRY(resolve_path(path))) {
+    ImageInodeRecord& record = get_mutable_inode(inode).record;
+    if (!S_ISDIR(record.mode) || (record.flags & kImageInodePinned) != 0) continue;
+    record.flags |= kImageInodeTraversed;
+    has_traversed_directory_ = true;
+  }
+  return {};
+}
+
 Result<void> ImagePlan::assign_offsets() {
   uint64_t offset = get_image_inode_offset(inodes_.size() + 1);
   for (uint32_t number = 1; number <= get_inode_count(); ++number) {

@@ -48,6 +48,9 @@ class ImagePlan {
   Result<void> add_link(uint32_t parent, std::string name, uint32_t inode);
   // `path` is relative to the root of the image, with or without a leading slash.
   Result<void> seal_subtree(const std::filesystem::path& path);
+  // After all seals: sets kImageInodeTraversed on each unpinned directory from the root to `path`.
+  Result<void> mark_traversed_directories(const std::filesystem::path& path);
+  bool has_traversed_directory() const { return has_traversed_directory_; }
   Result<void> assign_offsets();
   // Extends the image by the checksums of its data. Call it once, after assign_offsets().
   void add_data_checksums();
@@ -70,6 +73,7 @@ class ImagePlan {
   std::filesystem::path source_directory_;
   std::vector<PlannedInode> inodes_;
   ImageHeader header_;
+  bool has_traversed_directory_ = false;
 };
 
 // One name in an image that is described in memory.

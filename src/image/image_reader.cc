@@ -287,7 +287,8 @@ Result<ImageInode> ImageReader::read_inode(PoolReader& reader, InodeNumber inode
                      .is_pinned = is_directory && (record.flags & kImageInodePinned) != 0},
       .parent = InodeNumber{is_directory ? record.parent : 0},
       .entry_count = is_directory ? record.entry_count : 0,
-      .data_offset = state_->region.offset + record.offset};
+      .data_offset = state_->region.offset + record.offset,
+      .is_traversed = (record.flags & kImageInodeTraversed) != 0};
 }
 
 Result<std::optional<ImageEntry>> ImageReader::find_entry(PoolReader& reader,

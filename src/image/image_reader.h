@@ -21,6 +21,7 @@ struct ImageInode {
   uint32_t entry_count = 0;  // Of a directory.
   // The contiguous bytes of a file or of a symbolic link's target, or the entries of a directory.
   PoolOffset data_offset{};
+  bool is_traversed = false;  // See kImageInodeTraversed.
 };
 
 struct ImageEntry {

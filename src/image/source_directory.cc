@@ -149,27 +149,28 @@ Result<std::filesystem::path> seal_path(ImagePlan& plan, const std::string& path
   return link_path.value_or(*image_path);
 }
 
-// Also pins the directories above `path`, which may be sealed only through another hard link.
-Result<void> require_seal(ImagePlan& plan, const std::filesystem::path& path,
+Result<void> require_seal(const ImagePlan& plan, const std::filesystem::path& path,
                           const std::filesystem::path& link_path) {
   if ((plan.get_inode(TRY(plan.resolve_path(path)).back()).record.flags & kImageInodeSealed) != 0)
-    return plan.seal_subtree(path);
+    return {};
   return make_error(
       EINVAL, "cannot seal {0}: it is a symbolic link, and {1} would stay writable; add --seal {1}",
       link_path.native(), path.native());
 }
 
-// Requires a seal for each link of the image that the link at `source_path` leads through. That
-// link resolves, so the recursion ends.
-Result<void> require_sealed_links(ImagePlan& plan, const std::filesystem::path& source_path,
-                                  const std::filesystem::path& link_path) {
+// Requires a seal for each link of the image that the link at `source_path` leads through, and
+// marks each such directory. That link resolves, so the recursion ends.
+Result<void> protect_link_path(ImagePlan& plan, const std::filesystem::path& source_path,
+                               const std::filesystem::path& link_path) {
   std::error_code error;
   std::filesystem::path prefix = source_path.parent_path();
   for (const std::filesystem::path& component : read_symlink(source_path, error)) {
     prefix /= component;
+    if (const auto path = find_image_path(plan, prefix))
+      TRY(plan.mark_traversed_directories(*path));
     if (!is_symlink(prefix, error)) continue;
     if (const auto path = find_link_path(plan, prefix)) TRY(require_seal(plan, *path, link_path));
-    TRY(require_sealed_links(plan, prefix, link_path));
+    TRY(protect_link_path(plan, prefix, link_path));
   }
   return {};
 }
@@ -181,7 +182,7 @@ Result<void> check_link_target_is_sealed(ImagePlan& plan, const std::filesystem:
   const auto target = find_image_path(plan, source_path);
   if (!target) return {};
   TRY(require_seal(plan, *target, path));
-  return require_sealed_links(plan, source_path, path);
+  return protect_link_path(plan, source_path, path);
 }
 
 }  // namespace

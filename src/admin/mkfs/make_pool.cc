@@ -76,7 +76,11 @@ Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, cons
                                      .record_count = options.record_count,
                                      .word_line_count = options.word_line_count,
                                      .listing_page_count = options.listing_page_count};
-  return plan_superblock(size, format_options, get_system_environment().generate_random());
+  Superblock superblock =
+      TRY(plan_superblock(size, format_options, get_system_environment().generate_random()));
+  if (plan.has_traversed_directory()) superblock.features |= kTraversedDirectoryFeature;
+  superblock.checksum = compute_superblock_checksum(superblock);
+  return superblock;
 }
 
 Result<void> write_pool(const std::shared_ptr<Pool>& pool, const MakePoolOptions& options,

@@ -31,6 +31,7 @@ Result<Inode> load_base_inode(Context& context, InodeNumber number) {
   }
   inode.is_sealed = attributes.is_sealed;
   inode.is_pinned_by_image = attributes.is_pinned;
+  inode.is_traversed = base.is_traversed;
   inode.initial_times = {attributes.access_time, attributes.modify_time, attributes.change_time};
   return inode;
 }
@@ -68,10 +69,12 @@ Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number) {
     return inode;
   }
   const bool is_pinned_by_image = inode && inode->is_pinned_by_image;
+  const bool is_traversed = inode && inode->is_traversed;
   inode = decode_inode_entry(context.layout, entry);
   if (!inode) return inode;
   if (!context.space_consumer) context.space_consumer = SpaceConsumer::make(inode->record);
   inode->is_pinned_by_image = is_pinned_by_image;
+  inode->is_traversed = is_traversed;
   if (inode->record.has_flag(kDeleting) || inode->record.has_flag(kDeleted)) {
     return make_error(ESTALE);
   }

@@ -18,6 +18,7 @@ struct Inode {
   uint64_t content_version = 0;  // The transaction ID of its table slot, or 0 in the base image.
   bool is_sealed = false;
   bool is_pinned_by_image = false;  // It is a sealed subtree's top or ancestor.
+  bool is_traversed = false;        // See kImageInodeTraversed.
   bool has_reclaim_bit = false;
   StoredUsage stored_usage{};
   InodeTimes initial_times{};  // Until the inode is in the overlay and has a line.

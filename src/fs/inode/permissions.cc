@@ -69,6 +69,7 @@ Result<void> check_may_remove(const Caller& caller, const Inode& directory, cons
       caller.uid != inode.record.uid && !has_capability(caller, inode, CAP_FOWNER)) {
     return make_error(EPERM);
   }
+  if (inode.is_traversed) return make_error(EBUSY);
   // The top directory of a sealed subtree is also pinned. Let it pass, so that the caller reports
   // EBUSY, as for a mount point, instead of EROFS.
   return inode.record.has_flag(kPinned) ? Result<void>() : check_not_sealed(inode);

@@ -121,4 +121,13 @@ Result<InodeNumber> TransferSupport::find_base_entry(FileSystem& file_system, co
       });
 }
 
+Result<bool> TransferSupport::is_traversed(FileSystem& file_system, const Caller& caller,
+                                           InodeNumber directory) {
+  if (!is_base_inode(directory)) return false;
+  return file_system.volume_->run_with_connection(
+      caller.stop_token, [&](ReconnectingConnection& connection) -> Result<bool> {
+        return TRY(file_system.volume_->read_base_inode(connection, directory)).is_traversed;
+      });
+}
+
 }  // namespace poolfs

@@ -105,6 +105,8 @@ class NameCollector {
   Result<void> visit_directory(InodeNumber inode) {
     ArchiveEntry entry{.attributes = TRY(file_system_.get_attributes({}, inode))};
     if (entry.attributes.link_count == 0) return {};
+    // An import cannot seal, and the pin is only a part of the seal.
+    if (entry.attributes.is_sealed) entry.attributes.is_pinned = false;
     const Result<void> result = export_extended_attributes(file_system_, entry);
     if (!record_damage(result, inode, "the extended attributes")) TRY(result);
     std::vector<DirectoryEntry> children;

@@ -97,6 +97,9 @@ Result<ImportDirectories::BaseTree> ImportDirectories::list_base_tree(std::strin
   const InodeNumber parent = TRY(find_parent_inode(path));
   const std::string name(get_entry_name(path));
   const InodeNumber top = TRY(file_system_.lookup({}, parent, name)).inode;
+  if (TRY(TransferSupport::is_traversed(file_system_, {}, top))) {
+    return make_error(EISDIR, "a sealed link of this pool leads through a directory of that name");
+  }
   BaseTree tree{.names = {{parent, {name, top, S_IFDIR}}}};
   for (size_t index = 0; index < tree.names.size(); ++index) {
     const InodeNumber inode = tree.names[index].second.inode;
