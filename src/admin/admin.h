@@ -11,6 +11,9 @@ Result<std::vector<std::string>> repair_pool(const std::shared_ptr<Pool>& pool,
                                              Environment& environment);
 Result<FenceOutcome> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host_index,
                                 const FenceOptions& options, Environment& environment);
+// Corrects the size of each cache tree by a walk, as a host of its own. A host does that when it
+// expires or recovers another, whose latest writes may be unreported. fence_host() does not.
+Result<void> recount_cache_trees(const std::shared_ptr<Pool>& pool);
 // The caller has excluded the other users of `pool` on this machine.
 Result<UpgradeReport> upgrade_pool(const std::shared_ptr<Pool>& pool, const UpgradeOptions& options,
                                    Environment& environment);

@@ -1,5 +1,5 @@
+#include "admin/admin.h"
 #include "cli/command.h"
-#include "poolfs/admin.h"
 
 namespace poolfs {
 namespace {
@@ -20,6 +20,13 @@ Result<int> run_fence(const FenceArguments& arguments) {
         "{}: host {} is expired, and its locks are broken. It maps the pool and may only be "
         "paused, so it keeps its record and space; if it is gone, add --powered-off\n",
         arguments.pool.location, arguments.host_index);
+  }
+  std::fflush(stdout);
+  if (const Result<void> result = recount_cache_trees(pool); !result) {
+    fmt::print(stderr,
+               "poolfs: the sizes of the cache trees may lack the host's last writes: {}; repeat "
+               "`poolfs cache create` to count them\n",
+               describe_error(result.error()));
   }
   return kExitSuccess;
 }
