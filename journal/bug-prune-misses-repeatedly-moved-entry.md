@@ -18,6 +18,8 @@ The status is also 1 if a matching file elsewhere is renamed or linked during ea
 
 ## Limits
 
+For whole cache trees, [the tree index](prune-by-tree-index.md) has removed both.
+
 - The table scan shows a user other than root only the own inodes, since it bypasses the permissions of directories. For the others, there are two scans as before.
 - A write changes the same times as a rename. So that a log elsewhere does not fail each run, a file that was written during three scans and found by none counts as verified,
   unless it is in a cache tree whose root the scan covers. Another entry that is both moved and written during each of three scans is missed.

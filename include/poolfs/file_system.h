@@ -273,8 +273,10 @@ class FileSystem {
   // Copies all entries of a snapshot.
   Result<Listing> list_directory(const Caller& caller, InodeNumber directory);
   // Returns each selected inode that has a name throughout the call and is the caller's, which for
-  // the superuser any is. Fails with EOVERFLOW if the inodes or the buckets exceed one page.
-  Result<InodeVersionPage> list_inode_versions(const Caller& caller, const InodeQuery& query);
+  // the superuser any is. Also returns the files of others that are known to be below `directory`,
+  // without their times. Fails with EOVERFLOW if the inodes or the buckets exceed one page.
+  Result<InodeVersionPage> list_inode_versions(const Caller& caller, InodeNumber directory,
+                                               const InodeQuery& query);
 
   // Fixes the name, mode and owner of `directory` and its ancestors. The caller must
   // own each directory that is not pinned yet.

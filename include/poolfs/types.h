@@ -118,13 +118,16 @@ struct InodeQuery {
   }
 };
 
+// Whether a file has a name below a directory. It is known only as far as cache trees decide it.
+enum class InodeLocation : uint64_t { kUnknown, kBelow, kOutside };
+
 // Each rename of the inode changes `change_time`. A directory's times ignore its entries.
 struct InodeVersion {
   InodeNumber inode{};
   InodeNumber parent{};  // 0 unless it is a directory.
   Timestamp modify_time = 0;
   Timestamp change_time = 0;
-  uint64_t cache_tree = 0;
+  InodeLocation location = InodeLocation::kUnknown;
 };
 
 struct InodeVersionPage {

@@ -195,6 +195,29 @@ TEST_P(PruneMoveTest, SucceedsBesideTouchedDirectoryAndUnrelatedRename) {
   EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
 }
 
+// The nested tree is in neither directory when that is listed.
+TEST_P(PruneMoveTest, RemovesEntryOfNestedTreeThatIsMovedDuringSeveralScans) {
+  create_files("true");
+  run_poolfs_checked({"cache", "create", "--independent", get_cache() / "../nested"});
+  run_shell_checked(R"(cd "$1" && touch ../nested/entry && mv ../nested .)", {get_cache()});
+  EXPECT_EQ(prune_beside_moves("nested", 5).unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
+}
+
+TEST_P(PruneMoveTest, SucceedsBesideRenamesOfMatchingFilesOutsideItsTree) {
+  create_files("touch a/entry ../plain");
+  run_poolfs_checked({"cache", "create", get_cache() / "../other"});
+  write_file(get_cache() / "../other/file", "");
+  const auto rename_files = [&] {
+    run_shell_checked(R"(cd "$1/.." && for path in plain other/file; do
+                           mv $path $path.moved && mv $path.moved $path
+                         done)",
+                      {get_cache()});
+  };
+  EXPECT_EQ(prune_by_origin(rename_files).unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
+}
+
 // 1000 files exceed one reply of the table scan.
 TEST_P(PruneMoveTest, SucceedsBesideChangesOutsideItsDirectory) {
   create_files("mkdir ../other && touch entry ../log $(seq -f ../other/%g 1000)");

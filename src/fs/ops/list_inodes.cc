@@ -27,18 +27,6 @@ Result<void> scan_base_inodes(ReconnectingConnection& connection, const ImageRea
   return {};
 }
 
-Result<InodeVersion> load_inode_version(Context& context, InodeNumber number) {
-  const Inode inode = TRY(load_inode(context, number));
-  if (inode.record.link_count == 0) return make_error(ESTALE);
-  refresh_times(context, inode);
-  const InodeTimes times = TRY(load_times(context, inode));
-  return InodeVersion{.inode = number,
-                      .parent = inode.is_directory() ? inode.record.parent : kNoInode,
-                      .modify_time = times[kModifyTimeWord],
-                      .change_time = times[kChangeTimeWord],
-                      .cache_tree = inode.record.cache_tree};
-}
-
 }  // namespace
 
 // R4: an inode never leaves its slot, so one scan finds each that exists throughout.
@@ -74,39 +62,6 @@ Result<std::vector<LinkedInode>> TransferSupport::list_inodes(FileSystem& file_s
     if (inode.name_count != 0) linked_inodes.push_back(inode);
   }
   return linked_inodes;
-}
-
-Result<InodeVersionPage> FileSystem::list_inode_versions(const Caller& caller,
-                                                         const InodeQuery& query) {
-  if (query.bucket_count > InodeVersionPage::kMaxBucketCount) return make_error(EOVERFLOW);
-  const Layout& layout = volume_->get_layout();
-  InodeVersionPage page{.table_bucket_count = layout.get_geometry().bucket_count};
-  page.directory_move_count = TRY(volume_->run(caller, Access::kRead, [&](Context& context) {
-    context.txn.refresh(layout.get_directory_move_word());
-    return context.txn.load(layout.get_directory_move_word());
-  }));
-  const uint64_t first_bucket = std::min(query.first_bucket, page.table_bucket_count);
-  const uint64_t end_bucket = std::min(first_bucket + query.bucket_count, page.table_bucket_count);
-  std::vector<InodeNumber> numbers;
-  const auto select_inode = [&](std::span<const std::byte> bytes, TransactionId) {
-    const auto inode = decode_inode(layout, bytes);
-    if (!inode || (!is_superuser(caller) && caller.uid != inode->record.uid)) return;
-    const InodeRecord& record = inode->record;
-    if (S_ISDIR(record.mode) || (record.can_be_evicted() && query.matches_origin(record.origin)))
-      numbers.push_back(record.number);
-  };
-  TRY(scan_table_records(*volume_, caller, RecordKind::kInode, first_bucket, end_bucket,
-                         select_inode));
-  if (numbers.size() > page.versions.size()) return make_error(EOVERFLOW);
-  for (const InodeNumber number : numbers) {
-    const Result<InodeVersion> version = volume_->run(caller, Access::kRead, [&](Context& context) {
-      return load_inode_version(context, number);
-    });
-    if (!version && (version.error().code == ESTALE || is_corruption(version))) continue;
-    page.versions[page.count] = TRY(version);
-    ++page.count;
-  }
-  return page;
 }
 
 Result<InodeNumber> TransferSupport::find_base_entry(FileSystem& file_system, const Caller& caller,

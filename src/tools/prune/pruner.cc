@@ -129,7 +129,7 @@ Result<std::string> Pruner::evict_unverified_entries(int root_fd) {
     std::string target = TRY(scan_and_evict(root_fd, /*has_new_scan=*/true));
     if (!target.empty() || report_.failure_count > 0) return target;
     TRY(files.remove_verified_files(scan_.tree));
-    // A user's table scan omits the files of others, so a failed removal must cause a scan too.
+    // A user's table scan can omit the files of others, so a failed removal must cause a scan too.
     if (files.get_count() == 0) return evict_moved_entries(root_fd, /*may_lack_entries=*/false);
     if (scan_count < kMaxVerificationCount) continue;
     return fmt::format(

@@ -27,18 +27,6 @@ Result<void> append_versions(int root_fd, InodeQuery query, std::vector<InodeVer
   return append_versions(root_fd, query, versions);
 }
 
-// Returns the cache trees whose root `tree` contains.
-std::unordered_set<uint64_t> find_contained_trees(const CacheTree& tree) {
-  std::unordered_set<uint64_t> indices;
-  for (const CacheDirectory& directory : tree.directories) {
-    const bool is_tree_root = directory.parent != nullptr
-                                  ? directory.parent->cache_tree != directory.cache_tree
-                                  : directory.layout_depth == 0;
-    if (is_tree_root && directory.cache_tree != 0) indices.insert(directory.cache_tree);
-  }
-  return indices;
-}
-
 }  // namespace
 
 Result<UnverifiedFiles::Versions> UnverifiedFiles::scan_table() const {
@@ -69,7 +57,8 @@ Result<void> UnverifiedFiles::load_files() {
   move_count_ = TRY(load_move_count());
   versions_ = TRY(scan_table());
   for (const auto& [inode, version] : versions_) {
-    if (version.parent == InodeNumber{}) write_counts_[inode] = 0;
+    if (version.parent == InodeNumber{} && version.location != InodeLocation::kOutside)
+      write_counts_[inode] = 0;
   }
   return {};
 }
@@ -117,18 +106,21 @@ Result<void> UnverifiedFiles::remove_verified_files(const CacheTree& tree) {
   if (write_counts_.empty()) return {};
   const uint64_t old_move_count = std::exchange(move_count_, TRY(load_move_count()));
   const Versions old_versions = std::exchange(versions_, TRY(scan_table()));
-  std::erase_if(write_counts_, [&](const auto& file) { return !versions_.contains(file.first); });
+  std::erase_if(write_counts_, [&](const auto& file) {
+    const auto version = versions_.find(file.first);
+    return version == versions_.end() || version->second.location == InodeLocation::kOutside;
+  });
   // chmod() and utimes() change the change time of a directory too.
   if (TRY(load_move_count()) != old_move_count && has_changed_directory(old_versions, tree))
     return {};
-  const std::unordered_set<uint64_t> contained_trees = find_contained_trees(tree);
   for (auto file = write_counts_.begin(); file != write_counts_.end();) {
     const InodeVersion& old_version = old_versions.at(file->first);
     const InodeVersion& version = versions_.at(file->first);
-    if (version.modify_time != old_version.modify_time &&
-        !contained_trees.contains(version.cache_tree)) {
-      ++file->second;
+    if (version.location == InodeLocation::kBelow) {
+      ++file;
+      continue;
     }
+    if (version.modify_time != old_version.modify_time) ++file->second;
     const bool is_verified =
         version.change_time == old_version.change_time || file->second == kMaxWriteCount;
     file = is_verified ? write_counts_.erase(file) : std::next(file);

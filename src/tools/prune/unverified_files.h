@@ -1,9 +1,12 @@
 // The files of an origin that the scans of a directory may have missed.
 //
 // A scan misses what moves from a directory that it has not listed into one that it has. An inode
-// never leaves its table slot, so a table scan finds each file, but not its path. If a file has the
-// same change time in the table scans before and after a directory scan, and so has each directory
-// that ends below the root, then that scan has seen the file, or it was not always below the root.
+// never leaves its table slot, so a table scan finds each file, but not its path. For a whole cache
+// tree, it tells the location: a file below the root remains unless a scan has seen it as no entry.
+//
+// The location is unknown for a part of a tree, and outside trees. If such a file has the same
+// change time in the table scans before and after a directory scan, and so has each directory that
+// ends below the root, then that scan has seen the file, or it was not always below the root.
 // A directory that has changed is as good as an unchanged one if the scan has listed it, and has
 // opened the listed inode for each name of a directory.
 #pragma once

@@ -88,7 +88,8 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
   if (header.cmd == kInodeVersionsIoctl) {
     const auto query = context.request.take_value<InodeQuery>();
     return context.request.write_reply(
-        fuse_ioctl_out{}, TRY(file_system_.list_inode_versions(context.caller, query)));
+        fuse_ioctl_out{},
+        TRY(file_system_.list_inode_versions(context.caller, context.node.inode, query)));
   }
   const InodeNumber directory = context.node.inode;
   const auto arguments = context.request.take_value<ControlArguments>();
