@@ -9,8 +9,8 @@
 **Fix.** Such a chain counts as inside, unless it ends at the root or in the base image.
 
 **Cost.** Further scans, and at last exit status 1, also if such moves go on outside the tree. For a user, every ancestor of another user is unlisted, so moves in a home directory suffice.
-Independent testing showed that: `access/user_prune_fails_beside_moves_in_own_home` is an expected failure. The fix stays, since a false failure is safer than a false success.
+Independent testing showed that: `access/user_prune_fails_beside_moves_in_own_home` failed until [the tree index](prune-by-tree-index.md) decided.
 
 **Still open.** A user's table scan omits other users' directories, so it misses the user's own entry in such a directory that keeps moving, in 101 of 103 rounds. Listing them would reveal their activity; no other fix was tried.
 
-**Test.** `operations/prune_misses_directory_moved_through_new_parents`. `operations/user_prune_misses_own_entry_in_moved_directory` is the expected failure.
+**Test.** `operations/prune_misses_directory_moved_through_new_parents`. `operations/user_prune_misses_own_entry_in_moved_directory` failed until then too.

@@ -2,13 +2,15 @@
 
 #include <map>
 
-#include "library/library_fixture.h"
+#include "support/library_fixture.h"
 
 namespace poolfs::test {
 namespace {
 
 class ListInodeVersionsTest : public LibraryTest {
  protected:
+  void SetUp() override { create_pool({}); }
+
   // Returns the files that `host` is shown for `directory`.
   static std::map<InodeNumber, InodeVersion> list_files(const TestHost& host, const Caller& caller,
                                                         std::string_view directory) {
