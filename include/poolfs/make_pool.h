@@ -43,6 +43,8 @@ struct MakePoolOptions {
   std::function<void(const MakePoolProgress&)> report_progress{};
   // Of records and file data. A mismatch gives EIO.
   bool has_checksums = true;
+  // Stores these options in the pool, so that `poolfs serve` refuses to start with other values.
+  bool should_record_options = false;
 };
 
 // Creates a pool file, or formats a DAX device. A file appears at `path` complete or not at all,

@@ -51,9 +51,10 @@ struct Superblock {
   // the hash seed, and must not find its own here.
   std::array<std::byte, 112> version1_fields{};
   Geometry geometry;
-  uint64_t features = 0;                // A program must implement each bit that is set.
-  MemberLabel label{};                  // Zero without kStripingFeature.
-  std::array<uint64_t, 29> reserved{};  // For the parameters of features.
+  uint64_t features = 0;                     // A program must implement each bit that is set.
+  MemberLabel label{};                       // Zero without kStripingFeature.
+  std::array<char, 168> creation_options{};  // See admin/mkfs/creation_options.h.
+  std::array<uint64_t, 8> reserved{};        // For the parameters of features.
   // XXH3-64 of the preceding bytes, as they are once any upgrade is complete.
   uint64_t checksum = 0;
 

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "admin/mkfs/creation_options.h"
 #include "admin/mkfs/format_pool.h"
 #include "admin/mkfs/invalidate_pool.h"
 #include "admin/mkfs/make_pool_in_place.h"
@@ -79,6 +80,7 @@ Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, cons
   Superblock superblock =
       TRY(plan_superblock(size, format_options, get_system_environment().generate_random()));
   if (plan.has_traversed_directory()) superblock.features |= kTraversedDirectoryFeature;
+  if (options.should_record_options) record_creation_options(superblock, options);
   superblock.checksum = compute_superblock_checksum(superblock);
   return superblock;
 }

@@ -3,9 +3,11 @@
 #include <csignal>
 #include <cstdio>
 
+#include "admin/mkfs/creation_options.h"
 #include "admin/pool_member.h"
 #include "cli/mkfs_options.h"
 #include "common/os/descriptor_limit.h"
+#include "common/units.h"
 #include "pool/pool_url.h"
 #include "pool/ring_placement.h"
 #include "server/server_metrics.h"
@@ -72,11 +74,34 @@ Result<int> serve_until_stopped(const ServeArguments& arguments, const std::stri
   return kExitSuccess;
 }
 
+Result<void> check_new_pool_options(const Superblock& superblock, const MakePoolOptions& options) {
+  TRY(check_creation_options(superblock, options));
+  if (superblock.creation_options[0] != '\0') return {};
+  // The pool is from mkfs or from an earlier version, and may have been served with these options.
+  if (options.size != 0 && options.size != superblock.geometry.pool_size) {
+    spdlog::warn("--size has no effect on the existing pool, which has {}",
+                 format_size(superblock.geometry.pool_size));
+  }
+  if (!options.base_directory.empty()) spdlog::info("--base has no effect on the existing pool");
+  return {};
+}
+
+// A file that is missing or damaged is checked when it is copied from its peer.
+Result<void> check_existing_file(const ReplicaServiceOptions& options) {
+  const auto superblock = MappedPool::open_path(options.path).and_then([](const auto& pool) {
+    return fetch_unchecked_superblock(*pool);
+  });
+  if (!superblock || !has_valid_checksum(*superblock)) return {};
+  const Result<void> result = options.check_superblock(*superblock);
+  return result ? result : add_error_context(options.path.native(), result.error());
+}
+
 Result<int> serve_replicas(const ServeArguments& arguments) {
   const TokenKey key = TRY(load_token_key(arguments.options.server.token_file));
   const bool is_ring = !arguments.ring.machines.empty();
   std::vector<ReplicaServiceOptions> replicas = {arguments.options};
   if (is_ring) replicas = TRY(plan_ring_replicas(arguments.ring, arguments.options, key));
+  for (const ReplicaServiceOptions& options : replicas) TRY(check_existing_file(options));
   ReplicaServices services;
   for (const ReplicaServiceOptions& options : replicas) {
     TRY(services.emplace_back(std::make_unique<ReplicaService>(options, key))->restart_server());
@@ -113,6 +138,10 @@ Result<int> run_serve(ServeArguments& arguments) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   TRY(raise_descriptor_limit());  // Every host has up to a few dozen connections.
   arguments.options.path = arguments.pool_path;
+  arguments.options.check_superblock = [options =
+                                            arguments.new_pool](const Superblock& superblock) {
+    return check_new_pool_options(superblock, options);
+  };
   arguments.options.server.process = std::make_shared<ServerProcess>();
   if (arguments.pool_path.empty()) {
     const auto arbiter = TRY(MemoryServer::start(nullptr, arguments.options.server));
@@ -197,7 +226,7 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
                   "Bytes that a catch-up sends per round trip, divided among the members of a "
                   "machine. More is faster, and delays other traffic");
 
-  command.option_defaults()->group("Options for a new pool, used if none of --machines has a file");
+  command.option_defaults()->group("Options for a new pool, which must stay the same afterwards");
   const size_t own_option_count = command.get_options().size();
   add_mkfs_options(command, arguments.new_pool);
   add_temporary_option(command, arguments.is_temporary);
@@ -231,6 +260,7 @@ void define_serve(CLI::App& program) {
     }
     arguments->new_pool.server_count =
         static_cast<uint32_t>(compute_ring_placement(arguments->ring.machines.size()).size());
+    arguments->new_pool.should_record_options = true;
     if (arguments->new_pool.size != 0) {
       if (!arguments->is_temporary) TRY(check_pool_survives_logout(arguments->pool_path));
       arguments->ring.make_first_member = [options = arguments->new_pool](const auto& path) {

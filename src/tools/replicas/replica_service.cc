@@ -198,6 +198,7 @@ Result<void> ReplicaService::prepare_file(const Peer& peer) {
   }
   const uint64_t file_size = (*member)->get_size();
   if (make_member_identity(*superblock, file_size) != peer.status->identity) return {};
+  if (options_.check_superblock) TRY(options_.check_superblock(*superblock));
   TRY(prepare_replica_file(options_.path, *superblock, file_size));
   return restart_server();
 }

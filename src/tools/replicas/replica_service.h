@@ -6,6 +6,8 @@
 
 namespace poolfs {
 
+struct Superblock;
+
 struct ReplicaServiceOptions {
   std::filesystem::path path{};
   ServerOptions server{};
@@ -22,6 +24,8 @@ struct ReplicaServiceOptions {
   // Called while neither replica has a file. Creates the member at `path`, or fails with EAGAIN.
   // After ERANGE, which means that the pool has no such member, it is not called again.
   std::function<Result<void>()> create_member{};
+  // Called before the file is created as a copy of a peer's, which has this superblock.
+  std::function<Result<void>(const Superblock&)> check_superblock{};
 };
 
 class ReplicaService {
