@@ -38,3 +38,5 @@ chunk that it sends once more. The effect on speed is unmeasured. The log has tw
 ## Tests
 
 `tests/regressions/servers/damage_of_running_primary_overwrites_intact_copy.py`, `LiveDamageTest`, and two cases of `ReplicaFileTest`.
+
+**Later.** The [page repair](page-repair.md) replaced the repair of chunks and the loss of the role.

@@ -11,3 +11,5 @@
 **Test.** `tests/regressions/servers/damaged_high_water_mark_blocks_mount_and_repair.py`.
 
 **Limit.** Mounts and `fsck` without `--repair` still blame an older copy. Damage that fails the open with another error starts no repair.
+
+**Later.** With the [page repair](page-repair.md), a server restores its first page from a copy before a batch uses it. Mounts then succeed without a repair, and the second attempt of `fsck` is deleted.

@@ -16,3 +16,5 @@ The fix stays: a machine with damaged memory is the likelier one to fail next, a
 `servers/loss_of_backup_during_repair_of_primary_loses_pool` and `servers/repair_cuts_off_host_that_reaches_only_primary`.
 
 **Test.** `tests/regressions/servers/loss_of_damaged_primary_during_repair_loses_pool.py`. Also, 36 repairs of the primaries of three machines beside a writing mount gave no error and lost no file.
+
+**Later.** The [page repair](page-repair.md) replaced this fix. It changes no role and makes no file incomplete, so the three expected failures pass.

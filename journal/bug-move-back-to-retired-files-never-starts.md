@@ -1,4 +1,4 @@
-# A move back to a retired machine never starts (open)
+# A move back to a retired machine never starts
 
 **Who found it.** Independent testing of the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Only an incomplete file displaces a working replica. A complete one is a spare, so that [a restart does not revert a move](bug-restart-of-new-machine-reverts-move.md).
 
-**Not fixed.** That restart and this move have the same files and the same command line, so only a new option could tell them apart. Removing the files says the same.
+**No fix exists.** That restart and this move have the same files and the same command line, so only a new option could tell them apart. Removing the files says the same.
 
-**Test.** Expected to fail: `tests/regressions/servers/move_back_to_retired_files_never_starts.py`.
+**Instead.** A retired replica that stays a spare logs that, with the remedy.
+
+**Test.** `tests/regressions/servers/move_back_to_retired_files_names_remedy.py` requires the message, and that the remedy completes the move. It replaces a script that required the move itself, and so contradicted `restart_of_retired_machine_reverts_move.py`.

@@ -9,3 +9,5 @@
 **Fix.** If the target cannot repair a page, a primary that has a backup leaves its role to it. If the backup cannot take over, it ends the catch-up.
 
 **Test.** `tests/regressions/servers/move_retires_only_intact_copy.py`.
+
+**Later.** The [page repair](page-repair.md) replaced this fix. The primary asks its backup too, and the chunk waits for both answers.

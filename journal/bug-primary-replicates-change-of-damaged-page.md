@@ -12,3 +12,5 @@
 Refusing the batch then was not tried. It would stop the member for as long as it has no partner.
 
 **Test.** `tests/regressions/servers/primary_replicates_change_of_damaged_page.py`.
+
+**Later.** The [page repair](page-repair.md) replaced this fix. The primary refuses the batch and fetches the page, which needs no arbiter, so the expected failure passes. Without a partner, only the calls that need the page fail.

@@ -11,3 +11,5 @@
 **What remains.** If both files are damaged, such a write still loses the primary's damaged page, and the repair counts it as repaired. Independent testing confirmed that, and `servers/repair_of_both_copies_beside_writer_loses_block` is the expected failure.
 
 **Test.** `tests/regressions/servers/repair_beside_writer_overwrites_intact_backup.py`.
+
+**Later.** The [page repair](page-repair.md) replaced this fix. No batch changes a damaged page of a primary, so the expected failure passes.

@@ -9,3 +9,5 @@
 **Fix.** A sole primary that copies such a page takes its content as it is. The block's own checksum still shows the damage.
 
 **Test.** `tests/regressions/servers/repair_never_clears_page_error.py`.
+
+**Later.** With the [page repair](page-repair.md), a join accepts nothing. `fsck --repair` accepts such a page, and only if hosts have checksums for all of its bytes.

@@ -15,3 +15,5 @@ The first version failed if a server stopped during its scan, although `fsck` ot
 **Test.** `tests/regressions/servers/repair_removes_file_with_intact_replica.py`.
 
 **Cost.** Three frame types. For `--data`, each server reads its whole file, and holds the replica's mutex for each request; the effect on hosts is unmeasured. A damaged member has one copy during the catch-up. A page that is damaged in both files is reported until it is overwritten, also after its file was removed.
+
+**Later.** The [page repair](page-repair.md) replaced the catch-up. The scrub hashes outside the mutex, and sends eight requests at once.

@@ -15,3 +15,5 @@ Independent testing confirmed that, and found that any connection suffices, sinc
 The expected failures are `servers/write_between_server_stops_overwrites_intact_copy` and `servers/status_between_server_stops_overwrites_intact_copy`.
 
 **Test.** `tests/regressions/servers/restart_of_all_servers_overwrites_intact_copy.py`.
+
+**Later.** The sums file of the [page repair](page-repair.md) locates the damage after a restart, and the join repairs it from the older file. Both expected failures pass. `promote` needed no merge of the two files.

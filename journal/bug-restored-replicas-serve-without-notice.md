@@ -1,9 +1,19 @@
-# A new mount cannot notice that all replicas were restored
+# A new mount could not notice that all replicas were restored
 
-Open, and no fix is possible within the pool. [The simulation's design](replication-simulation.md) admitted it, and a script confirmed it.
+**How it showed.** All servers were stopped, and every file was restored from one backup. The pool became redundant, and a new mount silently lacked a confirmed file.
 
-With all servers stopped and every file restored from one backup, each byte that a server or a new host can read equals that of the moment of the backup. A start at that moment must
-succeed, so this one does too. A witness would have to lie outside the backup, such as a file of the arbiter. It would be missing after a move or a reboot, which must succeed, and it would
-refuse the restore that the operator intends. A running mount is such a witness, and fails with EIO. If only some members are restored, the high-water marks of the others show it.
+**The wrong proof.** This page used to say that no fix is possible: each byte that a server can read equals that of the moment of the backup, and a start at that moment must succeed.
+That overlooked the inode. No program can set its `ctime`, so no restore reproduces it.
 
-Test, expected to fail: `tests/regressions/servers/restored_replicas_serve_without_notice.py`.
+**Fix.** The [sums file](page-repair.md) records the replica's `ctime` at a clean stop. If both replicas differ from their records, the member waits for `promote --force`.
+One restored file needs no operator, since its partner is compared with it as before. The verdict stays in the sums file until the replica gets a role, so a restart does not clear it.
+Feature bit 1024 says that a record is expected, so the files of earlier releases start.
+
+**Rejected.** A witness in the arbiter would be missing after a move or a reboot, which must succeed.
+
+**Cost.** An intended restore, and a `mv`, `chown` or `chmod` of both stopped files, need `promote --force` too.
+
+**What remains.** A rollback of whole block devices restores the inodes as well, and for it the proof holds. A running mount notices it, and fails with EIO.
+After a crash there is no recorded `ctime`, so a copy from an earlier crash that is written back into the same inode is not noticed either (read).
+
+**Test.** `tests/regressions/servers/restored_replicas_serve_without_notice.py`, and `DamagedPageTest.RestoredFilesWaitForTheOperatorAcrossRestarts`.
