@@ -23,8 +23,22 @@ A directory that has been removed meanwhile is no obstacle, since the kernel's m
 | ESTALE for a removed directory too | Hosts that race to remove and recreate one directory would get ESTALE, although nothing was moved |
 | An alias for the repetition's LOOKUP, which the kernel may mark without harm | It makes the kernel drop its entry for the name, which ends `getcwd` below it |
 
+**Wrong guess: that a second race is rare.** The regression scripts and the usual histories passed. A history of only renames and removals of directories did not:
+`recorder.py --faults pause,stutter --hosts 3 --think 0.006 --seconds 50 --groups mixed:0,mixed:1,dirs:0,swap:0 --weights names=50,nest=8`, on a machine with a load of about 80. Each run has 15,000 to 21,000 changes.
+
+| Version | Renames that gave ESTALE in each run |
+|---|---|
+| 19255a7, which does not check the repetition | 0 |
+| Every request is checked | 22, 32, 20, 28 |
+| A rename across directories gets the alias of a moved directory in its first attempt | 8, 9 |
+| Also, a target directory with entries gives ENOTEMPTY before ESTALE | 1, 3 |
+
+The kernel refuses every move under the lock of a rename across directories, so such a call spent its repetition without any race, only to get the same alias. Recognizing it costs one more inspection, for a lookup that moves a directory.
+And a rename that fails anyway marks nothing, so it needs no ESTALE. What remains needs two races. In the four recorded cases, the first was probably a move that the kernel refused beside another rename of the same host.
+The history checker cannot tell those from [the kernel's own ESTALE](bug-concurrent-directory-renames-give-estale.md). Of the 123 errors in the table, two had no concurrent move across directories, and would have failed it.
+
 **Tests.** `mount/racing_removal_empties_moved_directory`, `mount/racing_rename_of_moved_source_empties_directory`, `load/other_pid_namespace_rename_empties_moved_directory`,
-`KernelRaceTest.RemovalThatLoses*` and `CallerStateTest.KeepsEachAnonymousDirectoryOfANameUntilItsParentIsLocked`.
+`KernelRaceTest.RemovalThatLoses*`, `RenameOfAMovedDirectoryKeepsItsRepetitionForALostRace`, `RenameOntoAnotherDirectoryWithEntriesNeedsNoRepetition` and `CallerStateTest.KeepsEachAnonymousDirectoryOfANameUntilItsParentIsLocked`.
 
 **Cost.** A call that loses the race runs twice, and reads the directory's inode once more. A rename that replaces a directory also invalidates the guard of the target's name, as any rename with a condition does.
 

@@ -260,7 +260,7 @@ class FileSystem {
   // With an `expected_inode`, fails with ESTALE where it would remove another directory.
   Result<void> remove_directory(const Caller& caller, InodeNumber parent, std::string_view name,
                                 std::optional<InodeNumber> expected_inode = std::nullopt);
-  // With a `condition`, fails with ESTALE unless that holds.
+  // Fails with ESTALE if `condition` is false. A target directory's ENOTEMPTY or EBUSY comes first.
   Result<void> rename(const Caller& caller, InodeNumber source_parent, std::string_view source_name,
                       InodeNumber target_parent, std::string_view target_name,
                       RenameMode mode = RenameMode::kReplace,

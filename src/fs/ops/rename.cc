@@ -57,6 +57,16 @@ Result<void> check_rename(Context& context, const Side& source, const Inode& sou
   return check_no_mount_mark(context, *target.inode);
 }
 
+// Fails if the source is a directory, and the target is another one that it cannot replace.
+Result<void> check_replaced_directory(Context& context, const Side& source, const Side& target) {
+  if (!source.name.exists() || !target.name.exists() || source.name.inode == target.name.inode ||
+      !TRY(load_named_inode(context, source.name)).is_directory()) {
+    return {};
+  }
+  const Inode replaced = TRY(load_named_inode(context, target.name));
+  return replaced.is_directory() ? require_removable_directory(context, replaced) : Result<void>();
+}
+
 // Returns true if the record of `inode`, which is no directory, has changed.
 Result<bool> update_moved_file(Context& context, Inode& inode, const Side& origin,
                                const Side& destination) {
@@ -186,7 +196,10 @@ Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
     Side source{source_directory, TRY(find_name(context, source_directory, source_name))};
     Side target{target_directory, TRY(find_name(context, target_directory, target_name,
                                                 DependentReadScope::kInsertion))};
-    if (condition && !condition(source.name.inode, target.name.inode)) return make_error(ESTALE);
+    if (condition && !condition(source.name.inode, target.name.inode)) {
+      if (mode == RenameMode::kReplace) TRY(check_replaced_directory(context, source, target));
+      return make_error(ESTALE);
+    }
     // The outcome depends on the replaced file, so OverwriteDetector must order no publication
     // before it.
     if (condition && target.name.exists()) TRY(invalidate_guard(context.txn, target.name.entry));

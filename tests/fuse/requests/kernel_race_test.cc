@@ -290,6 +290,29 @@ TEST_P(KernelRaceTest, RemovalThatLosesTwiceToAMoveFails) {
   }
 }
 
+// The kernel refuses to move the source's entry under the lock of this rename.
+TEST_P(KernelRaceTest, RenameOfAMovedDirectoryKeepsItsRepetitionForALostRace) {
+  for (const char* name : {"old/source", "jobs/target"}) create_directories(remote_ / name);
+  run_before_first(FUSE_RENAME, "", [&] { rename(remote_ / "jobs/target", remote_ / "aside"); });
+  EXPECT_EQ(run_in_process([&] {
+              const FileDescriptor source = open_file(local_ / "old/source", O_PATH);
+              rename(remote_ / "old/source", remote_ / "source");
+              return remove_directory_by(FUSE_RENAME, "jobs/target");
+            }),
+            0);
+  EXPECT_EQ(observed_->get_stale_reply_count(), 1);
+}
+
+TEST_P(KernelRaceTest, RenameOntoAnotherDirectoryWithEntriesNeedsNoRepetition) {
+  for (const char* name : {"source", "target"}) create_directory(remote_ / name);
+  run_before_first(FUSE_RENAME, "", [&] {
+    rename(remote_ / "target", remote_ / "aside");
+    create_directories(remote_ / "target/entry");
+  });
+  EXPECT_EQ(run_in_process([&] { return remove_directory_by(FUSE_RENAME, "target"); }), ENOTEMPTY);
+  EXPECT_EQ(observed_->get_stale_reply_count(), 0);
+}
+
 TEST_P(KernelRaceTest, RemovalThatLosesToAnotherRemovalNeedsNoRepetition) {
   for (const uint32_t opcode : {FUSE_RMDIR, FUSE_RENAME}) {
     const std::string name = std::to_string(opcode);

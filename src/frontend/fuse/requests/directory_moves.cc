@@ -1,4 +1,5 @@
 // A LOOKUP that finds a directory in another parent, to which the kernel must move its entry.
+#include "frontend/caller/call_paths.h"
 #include "frontend/caller/syscall_inspection.h"
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/pool_handler.h"
@@ -53,7 +54,12 @@ uint64_t PoolHandler::find_refused_node(const RequestContext& context, const Bin
   // is_retrying() also holds for the thread's later calls, for which an alias would hide mounts.
   const bool is_repetition = had_refused_move || (context.may_be_last_attempt &&
                                                   retry_inode_references_.is_retrying(thread_id));
-  if (!directories_.is_move(key, directory) || !is_repetition) return 0;
+  // The kernel refuses every move under the lock of a rename across directories. That call may need
+  // its repetition for remove_found_directory(), so its first attempt gets the alias already.
+  if (!directories_.is_move(key, directory) ||
+      !(is_repetition || is_thread_renaming_across_directories(thread_id, key.name))) {
+    return 0;
+  }
   // A revalidation moves nothing, and an alias would make the kernel drop its entry.
   std::optional<bool> is_revalidation = is_thread_revalidating(thread_id);
   if (!is_revalidation) {

@@ -1,7 +1,7 @@
 // A LOOKUP that finds no name, or that cannot read the pool.
 #include <spdlog/spdlog.h>
 
-#include "frontend/caller/lookup_continuation.h"
+#include "frontend/caller/call_paths.h"
 #include "frontend/caller/syscall_inspection.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/protocol/notification.h"

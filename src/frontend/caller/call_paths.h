@@ -1,5 +1,5 @@
-// Whether a system call goes on after one of its lookups. A LOOKUP that cannot read the pool may
-// confirm a directory only then, since a later request must fail the call.
+// What the paths of a thread's system call show about one of its lookups. The results are false if
+// the daemon cannot tell.
 #pragma once
 
 #include <cstdint>
@@ -13,5 +13,7 @@ namespace poolfs {
 // the kernel has a directory with a given name in the same parent.
 bool is_further_request_certain(uint32_t thread_id, std::string_view name,
                                 const std::function<bool(std::string_view)>& is_known_directory);
+// True for the LOOKUP of a last name of a rename whose paths name different parents.
+bool is_thread_renaming_across_directories(uint32_t thread_id, std::string_view name);
 
 }  // namespace poolfs

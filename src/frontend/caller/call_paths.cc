@@ -1,4 +1,4 @@
-#include "frontend/caller/lookup_continuation.h"
+#include "frontend/caller/call_paths.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -120,7 +120,7 @@ PathSignature find_path_signature(uint32_t thread_id, const SystemCall& call) {
   }
 }
 
-std::optional<InspectedCall> inspect_call(uint32_t thread_id) {
+std::optional<InspectedCall> read_call(uint32_t thread_id) {
   const std::optional<SystemCall> call = read_system_call(thread_id);
   if (!call || call->may_be_32_bit) return std::nullopt;
   const PathSignature signature = find_path_signature(thread_id, *call);
@@ -135,6 +135,11 @@ std::optional<InspectedCall> inspect_call(uint32_t thread_id) {
   return inspected;
 }
 
+std::optional<InspectedCall> inspect_call(uint32_t thread_id) {
+  return run_inspection(kInspectionTimeout, [=] { return read_call(thread_id); })
+      .value_or(std::nullopt);
+}
+
 std::vector<std::string_view> split_path(std::string_view path) {
   std::vector<std::string_view> components;
   while (!path.empty()) {
@@ -144,21 +149,26 @@ std::vector<std::string_view> split_path(std::string_view path) {
   return components;
 }
 
+// True if the two paths of a rename are equal except for their last components.
+bool has_one_parent(const InspectedCall& rename) {
+  const SystemCall& call = rename.call;
+  const std::vector<std::string_view> source = split_path(rename.paths.at(0));
+  const std::vector<std::string_view> target = split_path(rename.paths.at(1));
+  return rename.paths[0].starts_with('/') == rename.paths[1].starts_with('/') &&
+         (call.number == SYS_rename ||
+          static_cast<int>(call.arguments[0]) == static_cast<int>(call.arguments[2])) &&
+         !source.empty() && source.size() == target.size() &&
+         std::equal(source.begin(), source.end() - 1, target.begin());
+}
+
 // The kernel itself refuses a target with RENAME_NOREPLACE, one of another type than the source,
 // and an ancestor or descendant of the source. Only for two directories of one parent can the paths
-// exclude the latter, since a symbolic link or a descriptor can hide that relation.
-bool is_rename_sent(const InspectedCall& inspected,
+// exclude such a relation, since a symbolic link or a descriptor can hide it.
+bool is_rename_sent(const InspectedCall& rename,
                     const std::function<bool(std::string_view)>& is_known_directory) {
-  const SystemCall& call = inspected.call;
-  const std::vector<std::string_view> source = split_path(inspected.paths.at(0));
-  const std::vector<std::string_view> target = split_path(inspected.paths.at(1));
-  const bool has_same_start =
-      inspected.paths[0].starts_with('/') == inspected.paths[1].starts_with('/') &&
-      (call.number == SYS_rename ||
-       static_cast<int>(call.arguments[0]) == static_cast<int>(call.arguments[2]));
-  return !is_exclusive_rename(call) && has_same_start && source.size() == target.size() &&
-         std::equal(source.begin(), source.end() - 1, target.begin()) &&
-         source.back() != target.back() && is_known_directory(source.back());
+  if (is_exclusive_rename(rename.call) || !has_one_parent(rename)) return false;
+  const std::string_view source_name = split_path(rename.paths[0]).back();
+  return source_name != split_path(rename.paths[1]).back() && is_known_directory(source_name);
 }
 
 }  // namespace
@@ -167,9 +177,7 @@ bool is_rename_sent(const InspectedCall& inspected,
 // is none, the name is from a symbolic link, whose remaining components are unknown.
 bool is_further_request_certain(uint32_t thread_id, std::string_view name,
                                 const std::function<bool(std::string_view)>& is_known_directory) {
-  const std::optional<InspectedCall> inspected = run_inspection(kInspectionTimeout, [=] {
-                                                   return inspect_call(thread_id);
-                                                 }).value_or(std::nullopt);
+  const std::optional<InspectedCall> inspected = inspect_call(thread_id);
   if (!inspected) return false;
   const auto is_last_name_certain = [&](size_t path_index) {
     if (inspected->continuation != Continuation::kRename)
@@ -192,6 +200,22 @@ bool is_further_request_certain(uint32_t thread_id, std::string_view name,
     }
   }
   return has_component;
+}
+
+bool is_thread_renaming_across_directories(uint32_t thread_id, std::string_view name) {
+  const std::optional<InspectedCall> inspected = inspect_call(thread_id);
+  if (!inspected || inspected->continuation != Continuation::kRename || has_one_parent(*inspected))
+    return false;
+  if (inspected->is_inner_lookup) return !*inspected->is_inner_lookup;
+  bool is_last_name = false;
+  for (const std::string& path : inspected->paths) {
+    const std::vector<std::string_view> components = split_path(path);
+    const auto component = std::ranges::find(components, name);
+    if (component == components.end()) continue;
+    if (component + 1 != components.end()) return false;
+    is_last_name = true;
+  }
+  return is_last_name;
 }
 
 }  // namespace poolfs
