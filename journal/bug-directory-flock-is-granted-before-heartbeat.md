@@ -18,4 +18,8 @@ The new stamp makes its compare-and-swap fail.
 
 **Test.** `tests/regressions/mount/directory_flock_is_granted_before_heartbeat.py`.
 
-**What remains,** by reading. A directory that is first opened between the end of an outage and the next heartbeat gets its lock in the pool without this check.
+**A twin.** A directory that was first opened between the end of an outage and the next heartbeat got its lock in the pool without this check. Up to 6 of 6 directories then had two holders.
+A first script missed it, since all its hosts were inside a heartbeat attempt when the outage ended. With a distinct `--reconnect-timeout` for each host, 3 of 4 runs of four outages showed it.
+
+The host now remembers that its heartbeats have stopped for half a lease, until `confirm_lease()` succeeds. An open during that time takes the proxy lock, and the poll releases it after the same check.
+The outage lock follows the age of the heartbeat too, since an answered poll does not renew the lease. An open costs two more readings of the clock. The test is `mount/directory_opened_after_outage_grants_flock`.

@@ -48,6 +48,8 @@ class MountSupport {
                                                     InodeNumber directory);
   // The time without a heartbeat after which a host expires, and others can break its locks.
   static std::chrono::milliseconds get_lease(const FileSystem& file_system);
+  // The time since the start of the latest heartbeat that has succeeded.
+  static std::chrono::nanoseconds get_heartbeat_age(const FileSystem& file_system);
   // After an outage, another host may be about to expire this one. True if none can for half a
   // lease. False until the next heartbeat otherwise.
   static Result<bool> confirm_lease(FileSystem& file_system, const Caller& caller);

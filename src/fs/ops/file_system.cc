@@ -49,6 +49,10 @@ std::chrono::milliseconds MountSupport::get_lease(const FileSystem& file_system)
       file_system.volume_->get_layout().get_geometry().lease_milliseconds);
 }
 
+std::chrono::nanoseconds MountSupport::get_heartbeat_age(const FileSystem& file_system) {
+  return file_system.volume_->get_membership().get_heartbeat_age();
+}
+
 Result<bool> MountSupport::confirm_lease(FileSystem& file_system, const Caller& caller) {
   Membership& membership = file_system.volume_->get_membership();
   const auto has_recent_heartbeat = [&] {

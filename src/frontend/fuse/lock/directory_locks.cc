@@ -93,12 +93,17 @@ Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber 
   if (opens_every_directory(file_system_) && !directory.proxy_lock.has_descriptor())
     TRY(open_before_reply(directory, {.stop_token = prepare_wait()}));
   if (!directory.has_pool_lock && !directory.queue) {
+    const Clock::time_point lease_start = get_lease_start();
     const auto is_held = LockQueue::try_lock_in_order(
         *directory.file, directory.make_lock(LockType::kExclusive), caller.stop_token);
     if (!is_held && is_held.error().is_outage) return tl::make_unexpected(is_held.error());
     if (is_held.value_or(false)) {
       directory.record_pool_lock(true);
       directory.is_lockable = synchronize_pages(directory, prepare_wait).has_value();
+      if (is_older_than_half_lease(lease_start)) {
+        directory.is_lease_unconfirmed = true;
+        directory.is_lockable = false;
+      }
     }
   }
   if (directory.is_lockable) return {};
@@ -112,6 +117,15 @@ Result<void> DirectoryLocks::prepare_for_open(Directory& directory, InodeNumber 
   }
   if (result.error().code == EPERM) return result;
   return refuse_open(inode, result.error());
+}
+
+DirectoryLocks::Clock::time_point DirectoryLocks::get_lease_start() const {
+  if (may_be_expiring_) return Clock::time_point::min();
+  return Clock::now() - MountSupport::get_heartbeat_age(file_system_);
+}
+
+bool DirectoryLocks::is_older_than_half_lease(Clock::time_point time) const {
+  return time <= Clock::now() - MountSupport::get_lease(file_system_) / 2;
 }
 
 void DirectoryLocks::wake_polling_thread() {
@@ -306,7 +320,7 @@ Result<void> DirectoryLocks::poll_directory(Directory& directory, const Caller& 
   // An outage or a pause before or during this poll may have outlasted the lease.
   if (const Clock::time_point check_time = Clock::now();
       directory.is_lease_unconfirmed.exchange(false) ||
-      check_time >= start_time + MountSupport::get_lease(file_system_) / 2) {
+      is_older_than_half_lease(std::min(start_time, get_lease_start()))) {
     if (!MountSupport::confirm_lease(file_system_, caller).value_or(false)) {
       directory.is_lease_unconfirmed = true;
       return {};
@@ -348,10 +362,13 @@ void DirectoryLocks::take_outage_lock(Directory& directory) {
 
 void DirectoryLocks::run_outage_locking(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-outage");
-  const auto max_age = MountSupport::get_lease(file_system_) / 2;
   while (sleep_unless_stopped(kHoldTime, stop_token)) {
+    const Clock::time_point heartbeat_time =
+        Clock::now() - MountSupport::get_heartbeat_age(file_system_);
+    if (is_older_than_half_lease(heartbeat_time)) may_be_expiring_ = true;
     for (const auto& directory : copy_directories()) {
-      if (Clock::now() < directory->confirmation_time.load() + max_age) continue;
+      if (!is_older_than_half_lease(std::min(heartbeat_time, directory->confirmation_time.load())))
+        continue;
       directory->is_lease_unconfirmed = true;
       take_outage_lock(*directory);
     }
@@ -366,6 +383,8 @@ void DirectoryLocks::run_polling(const std::stop_token& stop_token) {
     poll_requested_.wait_for(table_lock, stop_token, is_waiting ? kWaitingPollInterval : kHoldTime,
                              [this] { return std::exchange(is_poll_requested_, false); });
     table_lock.unlock();
+    if (may_be_expiring_ && MountSupport::confirm_lease(file_system_, caller).value_or(false))
+      may_be_expiring_ = false;
     const DirectoryList directories = copy_directories();
     is_waiting = false;
     std::vector<Directory*> releasing_directories;

@@ -25,9 +25,9 @@ namespace poolfs::fuse {
 // 4. A host saves the stores of its mappings before it releases the lock in the pool, and refreshes
 //    its pages before it lets its programs lock.
 // 5. A host whose lock in the pool was broken takes its proxy lock at the next open or poll.
-// 6. Once no poll has confirmed its lock for half a lease, a remote host takes its proxy lock too.
-//    It keeps that until it has the lock in the pool and current pages, and no other host is about
-//    to expire it.
+// 6. Once a remote host has had no answer to a poll or no heartbeat for half a lease, it takes its
+//    proxy lock too. It keeps that, also for a directory that it opens later, until it has the lock
+//    in the pool and current pages, and no other host is about to expire it.
 // 7. An open by the daemon needs a request thread, and in an outage each of those may be waiting.
 //    So a remote host opens the proxy lock's descriptor before it answers the OPENDIR. So does a
 //    daemon that needs a path, which the directory can lose.
@@ -93,6 +93,9 @@ class DirectoryLocks {
   Result<void> poll_directory(Directory& directory, const Caller& caller);
   void finish_release(Directory& directory, const Caller& caller);
 
+  // No other host can expire this one within a lease after the result.
+  Clock::time_point get_lease_start() const;
+  bool is_older_than_half_lease(Clock::time_point time) const;
   void wake_polling_thread();
   DirectoryList copy_directories();
   void run_polling(const std::stop_token& stop_token);
@@ -105,6 +108,8 @@ class DirectoryLocks {
   DentryMirror& mirror_;
   DentryRevalidator& paths_;
   FileCache& file_cache_;
+  // Heartbeats have stopped for half a lease, so an expiry can follow even the next heartbeat.
+  std::atomic<bool> may_be_expiring_ = false;
   std::mutex mutex_;
   std::condition_variable_any poll_requested_;
   bool is_poll_requested_ = false;
