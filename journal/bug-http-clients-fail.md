@@ -23,3 +23,23 @@ A range of a mutable file fails after any change of that version, since the hash
 
 A change cannot test an `ETag` atomically, because `PublishCondition` knows only whether the name exists.
 Treating the tag as false would be a wrong answer, so a change that names one of this server's tags gets 400.
+
+**Cost.** `poolfs bench` with small objects and 2 clients on a mapped pool, 7 alternating runs at a load average near 60. The medians were
+44,900 operations/s for version 1.2, 47,500 with these changes, and 45,300 with them but without the two new headers. The daemon's user time
+was 21.8, 23.3 and 22.1 µs for each operation. The ranges overlap (39,000 to 52,800), so the cost of the `ETag` is below what this resolves.
+Three earlier pairs had suggested a loss of 7 to 16%.
+
+## Memory of stalled downloads
+
+500 clients requested one object of 64 MiB and stopped reading. Each kept a prefix and a buffer of 2 MiB.
+
+| Option | Outcome |
+|---|---|
+| Small buffers for every download | Not built. A mutable file on a memory server would take 16 times the round trips |
+| Wait for memory | Not built. Stalled clients would block all others |
+| One byte budget for all transfers | Not built. A few stalled clients would make every medium hit take several round trips |
+| 32 large downloads get large buffers, and further ones 128 KiB | Chosen. Objects up to 2 MiB are unaffected |
+
+The daemon grew by 212 MiB in place of 1,529 on a mapped pool, and by 331 in place of 1,994 with a memory server, in one run each.
+`StalledDownloadsTakeLimitedMemoryAndComplete` tests it. A stalled upload still keeps up to 4 MiB of what its client has sent, and a stalled
+download of up to 2 MiB keeps its object. Only the connection limit bounds those.

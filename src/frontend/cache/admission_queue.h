@@ -8,8 +8,8 @@
 
 namespace poolfs {
 
-// A semaphore that grants its slots in arrival order. Thread-safe. The holder of a slot must wait
-// only for the pool: never for a client, and never for another slot.
+// A semaphore that grants its slots in arrival order. Thread-safe. If any caller waits for slots,
+// the holder of a slot must wait only for the pool: never for a client, and never for another slot.
 class AdmissionQueue {
  public:
   struct Releaser {
@@ -32,6 +32,14 @@ class AdmissionQueue {
       grant.wait();
       --waiter_count_;
     }
+    return Slot(this);
+  }
+
+  // Returns null if no slot is free.
+  [[nodiscard]] Slot try_acquire_slot() {
+    const std::lock_guard lock(mutex_);
+    if (free_count_ == 0) return nullptr;
+    --free_count_;
     return Slot(this);
   }
 

@@ -210,6 +210,7 @@ Result<Request> Server::admit_request(MHD_Connection* connection, const RequestL
   if (is_change(method)) condition = TRY(parse_change_preconditions(connection));
   AdmissionQueue& queue = is_change(method) ? change_queue_ : read_queue_;
   return Request{{store_, *handle->caller, std::move(path), queue, condition},
+                 large_buffers_,
                  access_control_.is_read_only()};
 }
 

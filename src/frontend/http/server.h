@@ -30,6 +30,9 @@ class Server {
   // behind a burst of uploads. See journal/http-admission.md.
   static constexpr size_t kReadSlotCount = 64;
   static constexpr size_t kChangeSlotCount = 32;
+  // The downloads above kMaxWholeFileSize that have buffers of that size. Further ones get small
+  // buffers.
+  static constexpr size_t kLargeBufferCount = 32;
 
   // `file_system` and `statistics` must outlive the server. Logs the URL.
   static Result<std::unique_ptr<Server>> start(Listener listener, FileSystem& file_system,
@@ -71,6 +74,7 @@ class Server {
   // Bounds the use of the pool by clients without a token, and keeps a probe from waiting for
   // reads.
   AdmissionQueue probe_queue_{1, statistics_.queued_count};
+  AdmissionQueue large_buffers_{kLargeBufferCount, statistics_.queued_count};
   std::stop_source stop_source_;
   MHD_Daemon* daemon_ = nullptr;
   std::atomic<bool> is_accepting_ = true;

@@ -22,6 +22,11 @@ class ObjectReader {
   // bytes with others of the same tag, so a read fails after any change of the tag.
   void limit_to_range(uint64_t end_offset) { range_end_ = end_offset; }
   std::span<std::byte> get_prefix() const { return {prefix_.get(), content_.read_size}; }
+  // For an object that exceeds its prefix. read_part() then reads those bytes again.
+  void discard_prefix() {
+    prefix_.reset();
+    content_.read_size = 0;
+  }
   // Returns "" if the object has none, which takes no access to the pool for most objects. Fails
   // with ENOENT if the object has been freed since it was opened.
   Result<std::string> read_signature(const Caller& caller) const;

@@ -10,17 +10,19 @@ namespace poolfs::http {
 namespace {
 
 constexpr const char* kContentType = "application/octet-stream";
+constexpr size_t kSmallBufferSize = size_t{128} << 10;
 
 // The body of a response, which owns it.
 struct Download {
   Request request;
   ObjectReader object;
   uint64_t start_offset = 0;
+  AdmissionQueue::Slot large_buffer{};
 };
 
 // A failure closes the connection, so the client gets fewer bytes than the Content-Length.
 ssize_t read_download(void* download, uint64_t offset, char* buffer, size_t size) try {
-  auto& [request, object, start_offset] = *static_cast<Download*>(download);
+  auto& [request, object, start_offset, large_buffer] = *static_cast<Download*>(download);
   const AdmissionQueue::Slot slot = request.queue.acquire_slot();
   const Result<size_t> count = object.read_part(request.caller, start_offset + offset,
                                                 std::as_writable_bytes(std::span(buffer, size)));
@@ -70,13 +72,22 @@ Result<std::optional<ByteRange>> select_range(MHD_Connection* connection, uint64
 MHD_Response* make_body(const Request& request, ObjectReader object, ByteRange range) {
   auto download = std::make_unique<Download>(Download{request, std::move(object), range.offset});
   const uint64_t size = range.end_offset - range.offset;
+  size_t buffer_size = download->object.get_prefix().size();
+  // The prefix of a HEAD is empty.
+  if (buffer_size > 0 && buffer_size < download->object.get_size()) {
+    download->large_buffer = request.large_buffers.try_acquire_slot();
+    if (!download->large_buffer) {
+      download->object.discard_prefix();
+      buffer_size = kSmallBufferSize;
+    }
+  }
   const std::span<std::byte> prefix = download->object.get_prefix();
   // A buffer is sent in one system call with the headers.
   MHD_Response* body =
       range.end_offset <= prefix.size()
           ? MHD_create_response_from_buffer_with_free_callback_cls(
                 size, prefix.data() + range.offset, delete_download, download.get())
-          : MHD_create_response_from_callback(size, std::clamp<uint64_t>(prefix.size(), 1, size),
+          : MHD_create_response_from_callback(size, std::clamp<uint64_t>(buffer_size, 1, size),
                                               read_download, download.get(), delete_download);
   if (body != nullptr) std::ignore = download.release();
   return body;

@@ -23,6 +23,7 @@ inline bool is_change(Method method) {
 
 // A request that AccessControl has admitted.
 struct Request : CacheRequest {
+  AdmissionQueue& large_buffers;  // A download with one of its slots may use large buffers.
   bool is_listener_read_only = false;
 };
 
