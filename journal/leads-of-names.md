@@ -7,6 +7,7 @@ Each lead of [the list](leads.md) in this area, with its class. Those that could
 | A rename over an empty directory unmounts a tmpfs | Loss | Reproduced in 4 of 4 runs, if another host renames onto the mount point. On the mount's own host it gave EBUSY, and onto the mount point's parent ENOTEMPTY, 4 of 4 each. [Fixed](submounts-keep-their-names.md): the other host now gets EBUSY, in 4 of 4 runs |
 | A rename's ENOTDIR and EISDIR come from two instants | Wrong answer | Reproduced, and not fixed: [see below](#a-renames-error-from-two-instants) |
 | A lookup during `mount --replace` gives ENOENT | Wrong answer | Not reproduced. Four processes called `stat` 2.3 million times across 418 replacements below a shared parent, on a machine with a load above 40, and got no error |
+| A delayed lookup gives `lseek` an old size, if the file returns to the cached one | Wrong answer | Not reproduced. Another host switched a file between two sizes beside three processes that looked it up. All 130,133 `lseek` calls to its end were right, on a mapped and a remote pool. The delay was not forced |
 | A lookup of an io_uring worker in an outage is taken for part of its later calls | Fails | Gone, by reading: the call of a worker is unknown, so [no name is confirmed](confirming-names-without-the-pool.md) or recorded for it |
 | A lookup that fails for damage confirms the directory for every call | Wrong answer | [Fixed](confirming-names-without-the-pool.md). The test uses a replaced pool, whose error is no outage either |
 | `name/..` is not checked at the end of an outage | Wrong answer | [Fixed](confirming-names-without-the-pool.md): that name is no longer confirmed |
