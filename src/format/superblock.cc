@@ -27,12 +27,17 @@ uint64_t compute_superblock_checksum(Superblock superblock) {
 }
 
 bool has_valid_checksum(Superblock superblock) {
-  for (const uint64_t feature :
-       {kImageChecksumFileFeature, kPathGuardFeature, kExtendedRecordsFeature}) {
-    if (superblock.checksum == compute_superblock_checksum(superblock)) return true;
-    if ((superblock.features & feature) == feature) superblock.features &= ~feature;
+  const uint64_t features = superblock.features;
+  // A pool can get kMountMarkFeature before or after kImageChecksumFileFeature.
+  for (const uint64_t start_features : {features, features & ~kMountMarkFeature}) {
+    superblock.features = start_features;
+    for (const uint64_t feature :
+         {uint64_t{0}, kImageChecksumFileFeature, kPathGuardFeature, kExtendedRecordsFeature}) {
+      if ((superblock.features & feature) == feature) superblock.features &= ~feature;
+      if (superblock.checksum == compute_superblock_checksum(superblock)) return true;
+    }
   }
-  return superblock.checksum == compute_superblock_checksum(superblock);
+  return false;
 }
 
 Superblock encode_superblock(const Geometry& geometry) {

@@ -26,12 +26,15 @@ inline constexpr uint64_t kCheckedReplicaFeature = 64;
 // fs/data/image_checksum_file.h. It has two bits, so that has_valid_checksum() detects a flipped
 // one.
 inline constexpr uint64_t kImageChecksumFileFeature = 128 | 256;
+// Hosts rely on mount marks, which version 1.2 ignores. See fs/lock/mount_marks.h.
+inline constexpr uint64_t kMountMarkFeature = 512;
 // The file of a replica has a sums file, which an older server would not update. See
 // pool/integrity/page_sums_file.h.
 inline constexpr uint64_t kPageSumsFeature = 1024;
 // The base image has a directory with kImageInodeTraversed, which version 1.1 would rename.
 inline constexpr uint64_t kTraversedDirectoryFeature = 2048;
-inline constexpr uint64_t kHostFeatures = kExtendedRecordsFeature | kPathGuardFeature;
+inline constexpr uint64_t kHostFeatures =
+    kExtendedRecordsFeature | kPathGuardFeature | kMountMarkFeature;
 // The bits of Superblock::features that this program implements.
 inline constexpr uint64_t kSupportedFeatures =
     kStripingFeature | kReplicationFeature | kCheckedReplicaFeature | kMetadataMemberFeature |
@@ -41,7 +44,7 @@ inline constexpr uint64_t kSupportedFeatures =
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
 
-// At offset 0. Only an upgrade and three feature bits change it. Every format version keeps
+// At offset 0. Only an upgrade and some feature bits change it. Every format version keeps
 // `magic` and `format_version` where they are.
 struct Superblock {
   std::array<char, 8> magic{};

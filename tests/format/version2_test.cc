@@ -1,6 +1,8 @@
 // Every later version of poolfs must open the pools that the first release of format 2 wrote.
 #include <gmock/gmock.h>
 
+#include <cstring>
+
 #include "format/superblock.h"
 #include "pool/mapped/file_lock.h"
 #include "support/commands.h"
@@ -63,17 +65,31 @@ TEST_F(FormatVersion2Test, MappedPoolOpensUnchanged) {
 // Version 1.0 refuses a pool with an unknown feature bit, and names that bit only if the checksum
 // is right. In the later rounds, a host has died between its two changes of the superblock.
 TEST_F(FormatVersion2Test, FirstHostSetsTheFeatureBit) {
-  for (const uint64_t features : {uint64_t{0}, kExtendedRecordsFeature, kHostFeatures}) {
+  for (const uint64_t features : {uint64_t{0}, kExtendedRecordsFeature,
+                                  kExtendedRecordsFeature | kPathGuardFeature, kHostFeatures}) {
     extract_fixture("version2.mapped");
     std::string bytes = read_file(pool_path_);
     ASSERT_EQ(bytes[offsetof(Superblock, features)], 0);
-    bytes[offsetof(Superblock, features)] = static_cast<char>(features);
+    std::memcpy(&bytes[offsetof(Superblock, features)], &features, sizeof(features));
     write_file(pool_path_, bytes);
     run_shell_checked(R"("$1" export "$2" >/dev/null)", {get_poolfs_binary(), pool_path_});
     Superblock superblock;
     read_file(pool_path_).copy(reinterpret_cast<char*>(&superblock), sizeof(superblock));
     EXPECT_EQ(superblock.features, kHostFeatures);
     EXPECT_EQ(superblock.checksum, compute_superblock_checksum(superblock));
+  }
+}
+
+TEST(SuperblockTest, ChecksumMayLackTheLatestOfTwoFeatures) {
+  for (const uint64_t latest_feature : {kMountMarkFeature, kImageChecksumFileFeature}) {
+    Superblock superblock;
+    superblock.features = (kHostFeatures | kImageChecksumFileFeature) & ~latest_feature;
+    superblock.checksum = compute_superblock_checksum(superblock);
+    superblock.features |= latest_feature;
+    EXPECT_TRUE(has_valid_checksum(superblock)) << latest_feature;
+    superblock.checksum = compute_superblock_checksum(superblock);
+    superblock.features &= ~latest_feature;
+    EXPECT_FALSE(has_valid_checksum(superblock)) << latest_feature;
   }
 }
 
