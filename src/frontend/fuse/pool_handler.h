@@ -237,7 +237,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   const bool is_remote_;
   NodeTable nodes_;
   DentryMirror directories_{nodes_};
-  SubmountMonitor mount_monitor_{file_system_, directories_, mount_.get_device_number()};
+  SubmountMonitor submount_monitor_{file_system_, directories_, mount_.get_device_number()};
   ThreadTable threads_;
   AnonymousLookups anonymous_lookups_;
   LookupShortcuts shortcuts_;

@@ -16,6 +16,10 @@ namespace {
 // Only the daemon's own mount namespace reports a change earlier.
 constexpr std::chrono::milliseconds kScanInterval{1000};
 
+bool has_node(std::span<const DentryMirror::Link> path, uint64_t node_id) {
+  return std::ranges::count(path, node_id, &DentryMirror::Link::node_id) != 0;
+}
+
 }  // namespace
 
 SubmountMonitor::SubmountMonitor(FileSystem& file_system, DentryMirror& directories,
@@ -39,6 +43,14 @@ Result<std::vector<SubmountMonitor::MountPath>> SubmountMonitor::list_mount_path
   return paths;
 }
 
+Result<bool> SubmountMonitor::has_mount_in_tree(const BindingKey& key,
+                                                const PrepareWait& prepare_wait) {
+  const uint64_t node_id = directories_.find_node_id(key);
+  prepare_wait();
+  const std::vector<MountPath> paths = TRY(list_mount_paths());
+  return std::ranges::any_of(paths, [&](const MountPath& path) { return has_node(path, node_id); });
+}
+
 // It takes no stop token, since the kernel detaches the mounts after an EINTR too.
 Result<void> SubmountMonitor::check_rename(const BindingKey& source, const BindingKey& target,
                                            RenameMode mode, const PrepareWait& prepare_wait) {
@@ -47,13 +59,10 @@ Result<void> SubmountMonitor::check_rename(const BindingKey& source, const Bindi
   if (source_id == 0 && target_id == 0) return {};
   prepare_wait();
   for (const MountPath& path : TRY(list_mount_paths())) {
-    const auto has_node = [&](uint64_t node_id) {
-      return std::ranges::count(path, node_id, &DentryMirror::Link::node_id) != 0;
-    };
     // The pool refuses to replace an ancestor with ENOTEMPTY, which programs expect.
-    const bool is_target_busy =
-        mode == RenameMode::kExchange ? has_node(target_id) : path.front().node_id == target_id;
-    if (has_node(source_id) || is_target_busy) return make_error(EBUSY);
+    const bool is_target_busy = mode == RenameMode::kExchange ? has_node(path, target_id)
+                                                              : path.front().node_id == target_id;
+    if (has_node(path, source_id) || is_target_busy) return make_error(EBUSY);
   }
   return {};
 }

@@ -18,19 +18,21 @@ namespace poolfs::fuse {
 // Thread-safe.
 class SubmountMonitor {
  public:
-  // A mount point and its ancestors, from the bottom up. The mount point itself is missing if it is
-  // a file or sealed.
-  using MountPath = std::vector<DentryMirror::Link>;
-
   SubmountMonitor(FileSystem& file_system, DentryMirror& directories, dev_t device_number);
 
-  // Reads the mount tables. Returns no empty path.
-  Result<std::vector<MountPath>> list_mount_paths();
+  // True if a mount is at or below the directory that the kernel has under `key`.
+  Result<bool> has_mount_in_tree(const BindingKey& key, const PrepareWait& prepare_wait);
   // Fails with EBUSY if this host's RENAME would break the invariant.
   Result<void> check_rename(const BindingKey& source, const BindingKey& target, RenameMode mode,
                             const PrepareWait& prepare_wait);
 
  private:
+  // A mount point and its ancestors, from the bottom up. The mount point itself is missing if it is
+  // a file or sealed.
+  using MountPath = std::vector<DentryMirror::Link>;
+
+  // Reads the mount tables. Returns no empty path.
+  Result<std::vector<MountPath>> list_mount_paths();
   void run_updates(const std::stop_token& stop_token);
   Result<std::set<InodeNumber>> find_directories_to_mark();
 

@@ -66,8 +66,7 @@ Error PoolHandler::choose_lookup_error(const RequestContext& context, const Bind
   if (error.kind == ErrorKind::kCorruption) {
     spdlog::error("FUSE request {} failed: {}", int{FUSE_LOOKUP}, describe_error(error));
   } else if (error.code == EIO && !error.is_outage &&
-             mount_monitor_.check_rename(key, key, RenameMode::kExchange,
-                                         context.request.prepare_wait)) {
+             submount_monitor_.has_mount_in_tree(key, context.request.prepare_wait) == false) {
     directories_.unbind_name(key);
     return error;
   }

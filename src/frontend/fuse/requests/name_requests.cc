@@ -180,7 +180,7 @@ Reply PoolHandler::rename_entry(const RequestContext& context, uint64_t target_p
         record.end_system_call();
         return node_ids;
       });
-  TRY(mount_monitor_.check_rename(source, target, mode, context.request.prepare_wait));
+  TRY(submount_monitor_.check_rename(source, target, mode, context.request.prepare_wait));
   TRY(save_named_file(context, source));
   if (mode == RenameMode::kExchange) TRY(save_named_file(context, target));
   const auto rename = [&](std::optional<InodeNumber> directory) {
