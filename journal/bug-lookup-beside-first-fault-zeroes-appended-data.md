@@ -55,4 +55,15 @@ The lookup now keeps a token with its size until it has ended, and each READ mar
 
 **Tests.** `lookup_after_local_append_zeroes_appended_data.py` and `stat_of_shortened_file_zeroes_appended_data.py`, in `tests/regressions/mount/`. No test covers the list above.
 
-**What remains.** A daemon that can make no call on its own mount can refresh nothing, so its replies still give the size. That needs a daemon without root and without user namespaces, whose mount is detached or covered.
+## A daemon that cannot reach its mount
+
+Without a path to its mount, a daemon can refresh nothing, and so its replies had gone on giving the size. Since it has a private copy of the mount, that needs a daemon without root and without user namespaces, whose mount is detached or covered.
+
+| Option | Outcome |
+|---|---|
+| Mark the bytes from such a size on as zeroable | Nothing ever shows that the truncation has ended, so each later store of a zero there would give EIO |
+| Give no size, and fail `open` and `stat` with ESTALE (chosen) | The manual already says so for an open file. It deletes the two flags that recorded whether a refresh is possible and whether a reply has withheld the size |
+
+**Cost.** On such a mount, a file that another host has resized stays unusable until it is truncated on this host or the kernel evicts its inode.
+
+**Test.** `access/unreachable_mount_resizes_file_by_reply` requires that error. It does not force the loss itself.

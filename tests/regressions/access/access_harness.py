@@ -9,6 +9,7 @@ import pickle
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -28,6 +29,22 @@ def check_call_result(result):
     if result < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return result
+
+
+def deny_user_namespaces():
+    """Installs a seccomp filter, at which clone() with CLONE_NEWUSER gives EPERM."""
+    load, jump_if_equal, jump_if_set, return_value, sys_clone = 0x20, 0x15, 0x45, 0x06, 56
+    instructions = [
+        (load, 0, 0, 0),
+        (jump_if_equal, 0, 3, sys_clone),
+        (load, 0, 0, 16),
+        (jump_if_set, 0, 1, CLONE_NEWUSER),
+        (return_value, 0, 0, 0x50000 | errno.EPERM),
+        (return_value, 0, 0, 0x7FFF0000),
+    ]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in instructions))
+    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+    check_call_result(libc.prctl(22, 2, program, 0, 0))  # PR_SET_SECCOMP, SECCOMP_MODE_FILTER
 
 
 def find_free_port():

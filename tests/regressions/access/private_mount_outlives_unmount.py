@@ -3,17 +3,13 @@
 unmount, after the last close that follows a lazy unmount, and after SIGTERM (MNT2). The second
 round denies user namespaces, so that the daemon has no private mount. --control omits that round.
 """
-import ctypes
-import errno
 import mmap
 import os
-import struct
 import subprocess
 
 from access_harness import (
-    CLONE_NEWUSER,
     Cluster,
-    check_call_result,
+    deny_user_namespaces,
     is_mounted,
     libc,
     run_as_user,
@@ -23,22 +19,6 @@ from access_harness import (
 )
 
 DAEMON_ID, TIMEOUT = 65534, 30
-
-
-def deny_user_namespaces():
-    """Installs a seccomp filter, at which clone() with CLONE_NEWUSER gives EPERM."""
-    load, jump_if_equal, jump_if_set, return_value, sys_clone = 0x20, 0x15, 0x45, 0x06, 56
-    instructions = [
-        (load, 0, 0, 0),
-        (jump_if_equal, 0, 3, sys_clone),
-        (load, 0, 0, 16),
-        (jump_if_set, 0, 1, CLONE_NEWUSER),
-        (return_value, 0, 0, 0x50000 | errno.EPERM),
-        (return_value, 0, 0, 0x7FFF0000),
-    ]
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in instructions))
-    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
-    check_call_result(libc.prctl(22, 2, program, 0, 0))  # PR_SET_SECCOMP, SECCOMP_MODE_FILTER
 
 
 def use_mount(host, ending):

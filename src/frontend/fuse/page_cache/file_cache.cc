@@ -272,10 +272,7 @@ Result<void> FileCache::synchronize_pages(FileNode& file, const Attributes& attr
 
 Result<void> FileCache::synchronize_file(FileNode& file, const Attributes& attributes,
                                          const PrepareWait& prepare_wait) {
-  const uint64_t old_size = file.copy_size().get_latest();
-  if (!TRY(refresh_attributes(file, attributes, prepare_wait)) && old_size != attributes.size) {
-    return make_error(ESTALE, kNoPathMessage);
-  }
+  TRY(synchronize_size(file, attributes, prepare_wait));
   return synchronize_pages(file, attributes, prepare_wait);
 }
 

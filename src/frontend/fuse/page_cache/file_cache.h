@@ -133,8 +133,9 @@ class FileCache {
   // later ones. Returns false if the LoopbackClient cannot reach the file.
   Result<bool> refresh_attributes(FileNode& file, const Attributes& attributes,
                                   const PrepareWait& prepare_wait);
-  // False if the latest refresh has found no path to the mount.
-  bool can_refresh() const { return can_refresh_; }
+  // The same, but gives ESTALE if it cannot reach the file, and the kernel may have another size.
+  Result<void> synchronize_size(FileNode& file, const Attributes& attributes,
+                                const PrepareWait& prepare_wait);
   // True if the pending ForcedReply of a caller without a thread ID has `attributes`, and the
   // kernel caches them already. Unlike a refresh, this does not wait for the inode's lock.
   bool has_applied_anonymous_reply(FileNode& file, const Attributes& attributes,
@@ -235,8 +236,6 @@ class FileCache {
   void start_invalidation(FileNode& file, ByteRange range);
   // Likewise, for the pages from `old_size` up to the kernel's size.
   void invalidate_extension(FileNode& file, uint64_t old_size);
-  // Records in `can_refresh_` whether the daemon can reach its mount.
-  Result<std::unique_ptr<NodeDirectory>> open_node_directory(const std::stop_token& stop_token);
   // Does nothing if the kernel turns out to have `expected`.
   Result<bool> run_refresh(FileNode& file, const std::optional<Attributes>& expected,
                            const std::stop_token& stop_token, std::chrono::milliseconds timeout);
@@ -262,7 +261,6 @@ class FileCache {
   PageInvalidator invalidator_;
   BackgroundLimit background_limit_;
   DroppedPageDetector dropped_pages_{client_};
-  std::atomic<bool> can_refresh_ = true;
   std::atomic<uint32_t> mapped_file_count_ = 0;
   std::atomic<uint64_t> fault_count_ = 0;
   std::atomic<uint32_t> evicting_release_count_ = 0;

@@ -83,11 +83,11 @@ uint64_t FileCache::report_attributes(FileNode& file, Attributes attributes, uin
   // aborted, can only make it repeat its own.
   Result<std::unique_lock<std::timed_mutex>> lock;
   if (!client_.is_own_thread(thread_id)) lock = lock_mutex(file.reply_mutex, prepare_wait);
-  // The first READ may be on its way. Without a path to the mount, only replies can give a size.
+  // The first READ may be on its way.
   // link() and unlink() check the permissions of a LOOKUP, so new ones must reach the kernel.
   const bool may_have_pages =
       has_open_pages(file) || (file.handle_count > 0 && file.was_opened_for_reading &&
-                               can_refresh_ && file.has_known_permissions(attributes));
+                               file.has_known_permissions(attributes));
   const CachedSize cached = file.copy_size();
   const bool may_resize = !cached.is_exactly(attributes.size) || cached.has_pending_extension();
   // The call that takes the inode's lock for a refresh first looks the file up.
@@ -102,10 +102,8 @@ uint64_t FileCache::report_attributes(FileNode& file, Attributes attributes, uin
     discard_reply();
   }
   // An immutable file takes no store, and its readers depend on the size of each reply.
-  const bool should_keep_size = may_resize && is_size_unused && can_refresh_ &&
-                                !attributes.is_immutable &&
+  const bool should_keep_size = may_resize && is_size_unused && !attributes.is_immutable &&
                                 file.refresh_thread_id.load() != thread_id;
-  file.is_size_withheld = should_keep_size;
   // Without `lock`, a refresh could take the old size for a later one.
   if (should_keep_size && cached.is_known() && lock && lock->owns_lock()) {
     attributes.size = cached.get_latest();
@@ -183,6 +181,13 @@ Result<bool> FileCache::refresh_attributes(FileNode& file, const Attributes& att
   return run_refresh(file, attributes, prepare_wait(), kRefreshTimeout);
 }
 
+Result<void> FileCache::synchronize_size(FileNode& file, const Attributes& attributes,
+                                         const PrepareWait& prepare_wait) {
+  const bool had_size = file.copy_size().is_exactly(attributes.size);
+  if (TRY(refresh_attributes(file, attributes, prepare_wait)) || had_size) return {};
+  return make_error(ESTALE, kNoPathMessage);
+}
+
 bool FileCache::has_applied_anonymous_reply(FileNode& file, const Attributes& attributes,
                                             const PrepareWait& prepare_wait) {
   const auto is_reply_current = [&] {
@@ -249,13 +254,6 @@ Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait
   return make_error(ENODATA);
 }
 
-Result<std::unique_ptr<NodeDirectory>> FileCache::open_node_directory(
-    const std::stop_token& stop_token) {
-  auto directory = client_.open_node_directory(stop_token);
-  can_refresh_ = directory || is_wait_error(directory.error());
-  return directory;
-}
-
 Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attributes>& expected,
                                     const std::stop_token& stop_token,
                                     std::chrono::milliseconds timeout) {
@@ -263,7 +261,7 @@ Result<bool> FileCache::run_refresh(FileNode& file, const std::optional<Attribut
   const Result<void> result = [&]() -> Result<void> {
     const auto lock = TRY(lock_until_expiry(file.refresh_mutex, timer));
     if (expected && file.has_current_attributes(*expected)) return {};
-    const auto directory = open_node_directory(stop_token);
+    const auto directory = client_.open_node_directory(stop_token);
     if (!directory) return tl::make_unexpected(directory.error());
     const bool may_resize = !expected || !file.copy_size().is_exactly(expected->size);
     return repeat_lookup(file, **directory, may_resize, timer);
@@ -447,7 +445,7 @@ FileCache::InitialSize FileCache::read_initial_size(FileNode& file, ByteRange ra
   }
   DeadlockTimer timer = client_.start_timer(stop_token);
   const Result<CachedStatus> status =
-      open_node_directory(stop_token).and_then([&](const auto& directory) {
+      client_.open_node_directory(stop_token).and_then([&](const auto& directory) {
         return directory->look_up_node(file.node_id, timer);
       });
   if (!status) return initial;

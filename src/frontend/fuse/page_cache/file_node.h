@@ -355,8 +355,6 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<bool> has_lookup_outdated_size = false;
   // While that lookup runs, the smallest size at which it may truncate the pages.
   std::atomic<uint64_t> min_refresh_size = UINT64_MAX;
-  // The latest reply with attributes has left it to a refresh to give the kernel the file's size.
-  std::atomic<bool> is_size_withheld = false;
   // Counts each UninvalidatedExtension.
   std::atomic<uint32_t> uninvalidated_extension_count = 0;
   // The COPY_FILE_RANGE that holds the inode's lock may be refreshing its source.

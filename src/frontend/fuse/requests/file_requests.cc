@@ -46,14 +46,11 @@ Reply PoolHandler::open_file(const RequestContext& context) {
     reply.open_flags = client_.get_open_flags(context.request.header.pid);
     return context.request.write_reply(reply);
   }
-  // An open through /proc/self/fd or a file handle has had no LOOKUP to give the kernel the size,
-  // and the kernel may have dropped that of a LOOKUP.
   if (node) {
-    const bool has_lookup_size =
-        context.follows_lookup && (node->handle_count == 0 || !file_cache_.can_refresh());
-    // No transfer of an O_WRONLY handle is limited by the kernel's size, and O_TRUNC may follow.
-    const bool needs_size = (context.follows_lookup && node->is_size_withheld) ||
-                            (!has_lookup_size && (flags & O_ACCMODE) != O_WRONLY);
+    // Only the LOOKUP of an immutable file gives the kernel a new size. An open through
+    // /proc/self/fd has had none, but no transfer of an O_WRONLY handle is limited by that size.
+    const bool needs_size = context.follows_lookup ? !file.get_initial_attributes().is_immutable
+                                                   : (flags & O_ACCMODE) != O_WRONLY;
     if (!TRY(file_cache_.refresh_attributes(*node, file.get_initial_attributes(),
                                             context.request.prepare_wait)) &&
         needs_size && !node->copy_size().is_exactly(file.get_initial_attributes().size)) {

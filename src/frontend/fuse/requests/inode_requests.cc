@@ -111,11 +111,15 @@ Result<bool> PoolHandler::prepare_status_reply(const RequestContext& context, Fi
       return true;
     }
   }
-  // If no path leads to the mount, the reply itself has to do.
-  Result<void> result =
-      file.handle_count > 0 && file.has_pages()
-          ? file_cache_.synchronize_file(file, attributes, prepare_wait)
-          : file_cache_.refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
+  Result<void> result;
+  if (file.handle_count > 0 && file.has_pages()) {
+    result = file_cache_.synchronize_file(file, attributes, prepare_wait);
+  } else if (attributes.is_immutable) {
+    // Such a file takes no store, so without a path to the mount the reply may give the size.
+    result = file_cache_.refresh_attributes(file, attributes, prepare_wait).map([](bool) {});
+  } else {
+    result = file_cache_.synchronize_size(file, attributes, prepare_wait);
+  }
   // Likewise if link() has locked the root, and the hidden directory's FORGET was still queued.
   if (!result && result.error().code == ESTALE && can_use_reply()) return true;
   return result.map([] { return false; });
