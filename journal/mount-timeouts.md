@@ -14,6 +14,7 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 | WRITEs after a snapshot | 2 s counted | Another host's later write to the page gives a false EIO |
 | Refresh after a read beyond a mapping's cached size | 2 s counted | The read returns, and the size stays old until the periodic refresh |
 | Handover of a mapping lock | 0.2 s counted, then doubled | It starts again |
+| Refresh of the other files when a fault takes a mapping lock | 2 s counted | The fault succeeds, and [the refresh goes on](bug-mapping-lock-refreshes-no-other-file.md) |
 | The hidden name at a first fault (`kNodeNameTimeout`) | 100 ms | Later calls drop more pages |
 | Invalidation after a write, and an extension's wait for a refresh (`kExhaustionTimeout`) | [None](bug-write-returns-before-pages-are-dropped.md), but 1 s counted once slots or threads have run out | The write returns, and a mapping has the old bytes until the queued invalidation runs |
 | Eviction of unused pages | 2 s counted | The mapping lock stays until it is requested |
@@ -24,7 +25,7 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 | `unpin` of a directory in use (`kUseTimeout`) | 2 s | An error |
 | A thread's records (`kLifetimeTickCount`) | 10 s; 2 s for a repeated call | The next request counts as a new call |
 
-The two rows in bold can still decide an answer. Each ends a wait that can otherwise be a deadlock, and no fix was built for either:
+The two rows in bold can still decide an answer. Each ends a wait that can otherwise be a deadlock, and [removing either failed](leads-of-pages.md):
 
 - The inode's lock. The daemon cannot always tell whether a GETATTR holds that lock, and the kernel does not show who does. Reading the attributes back does not prove that the reply was applied, since a lookup can have set the same values.
 - Earlier parts. A WRITE does not say whether it is the first of its call. Waiting without a limit would hang a write that has no earlier part, and EAGAIN would fail it.
