@@ -32,7 +32,8 @@ def read_process_times() -> dict[tuple[str, str], float]:
     for directory in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError, IndexError):
             head, tail = (directory / "stat").read_text().rsplit(")", 1)
-            program = head.split("(", 1)[1]
+            # A kernel worker's name changes after the slash.
+            program = head.split("(", 1)[1].split("/")[0]
             if program == "poolfs":
                 program = (directory / "cmdline").read_text().split("\0")[1]
             times[program, directory.name] = sum(map(int, tail.split()[11:13])) / TICKS_PER_SECOND
