@@ -12,7 +12,7 @@ Each lead is classed by its worst effect: a loss, a wrong answer, or a call that
 | `import` pins the sealed directories of an `--include-sealed` export | Fails | Run, and fixed: the stream lacks those pins. `operations/import_pins_formerly_sealed_directory` |
 | `import` ends at the directories that `mkfs` pins above a sealed link's target | Fails | Run, and [fixed](bug-seal-of-symlink-leaves-traversed-directory-writable.md) |
 | A user's `prune --created-*` misses another user's moving entry | Wrong answer | [Fixed](prune-by-tree-index.md) for the root of a tree. It stays for a subdirectory and for a file with links in two trees, where no record tells the location |
-| `prune --max-size` and `--max-age` miss an entry that moves during their scan | Wrong answer | Stays for a directory that moves from a part that the scan has not listed into one that it has: its entries remain until the next run. A file that is renamed meanwhile equals one that is published meanwhile, which no scan counts. See [the limits](prune-by-tree-index.md) |
+| `prune --max-size` and `--max-age` miss an entry that moves during their scan | Wrong answer | Run, and [fixed](prune-by-tree-index.md) for a directory that moves, except another user's in a user's run. A file that is renamed meanwhile equals one that is published meanwhile, which no scan counts |
 | Beside ccache, a third of the runs of `prune --created-by` exit with 1 | Fails | Not repeated. The reasoning about moves, which probably caused it, no longer applies to a whole tree |
 | Two paths fit two cache layouts | Fails: an entry stays, or a digest is not checked | Neither evicts other data. A third such path did, `ac/ac…` of a content-addressed store, and [is no entry now](bug-eviction-splits-extracted-archive.md) |
 | `upgrade --base-checksums` may checksum a primary's damaged page | Loss | A primary now uses no page that fails its sum. `servers/base_checksums_cover_damage_of_primary` passes |

@@ -25,6 +25,13 @@ So the daemon now answers the actual question, whether a file is below the prune
 | Show a user all directories | It would reveal the shape of the whole pool, and keep the reasoning about moves |
 
 **Limits.** A count is a walk too. A file that is older than its tree, and whose directory moved during every count so far, keeps the index 0 and is taken for outside.
-A matching file below a mount point is never seen, so the exit status is 1. `--max-size` and `--max-age` do not use the table scan, which would cost a transaction for each file.
+A matching file below a mount point is never seen, so the exit status is 1.
+
+## `--max-size` and `--max-age`
+
+These missed a moving directory too, and exited with 0. Verifying each file would cost a transaction for each, but a file that is renamed during a scan is as new as one that is published during it. So only directories matter.
+If the directory move word has changed during the scan, one table scan looks for a directory below the root that the scan lacks. A further scan follows until none is missing.
+Repeating the scan after any move in the pool was simpler, and would have multiplied the time of each run beside builds that rename directories.
+The first version took a directory below a mount point for a missed one, and would have failed beside any rename.
 
 Tests: the two scripts, `PruneMoveTest` and `ListInodeVersionsTest`.

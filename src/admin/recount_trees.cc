@@ -18,7 +18,7 @@ Result<void> recount_cache_trees(const std::shared_ptr<Pool>& pool) {
                                              {.has_maintenance_thread = false}));
   for (const CacheTree& tree : trees) {
     if (tree.damage == TreeDamage::kTreeRecord) continue;
-    const Result<void> result = update_tree_records(joined->volume, {}, tree.record.root, {});
+    Result<void> result = update_tree_records(joined->volume, {}, tree.record.root, {});
     // ESTALE: the tree has been removed.
     if (!result && result.error().code != ESTALE) return result;
   }

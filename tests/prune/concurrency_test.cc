@@ -93,14 +93,16 @@ TEST_P(PruneRaceTest, OriginFilterFindsEntryMovedIntoListedDirectory) {
 
 class PruneMoveTest : public PruneRaceTest {
  protected:
-  // Prunes by origin, and calls `interfere` whenever a scan has listed a directory with files.
-  prune::PruneReport prune_by_origin(const std::function<void()>& interfere) {
+  // Prunes by `filter_` or `max_age_`, and calls `interfere` whenever a scan has listed a directory
+  // with files.
+  prune::PruneReport prune_beside(const std::function<void()>& interfere) {
     prune::PruneObserver observer;
     uint64_t scanned_count = 0;
     observer.report_progress = [&](const prune::PruneReport& report) {
       if (std::exchange(scanned_count, report.scanned_count) != report.scanned_count) interfere();
     };
-    const prune::PruneOptions options{.directory = get_cache(1), .origin_filter = filter_};
+    const prune::PruneOptions options{
+        .directory = get_cache(1), .max_age = max_age_, .origin_filter = filter_};
     return REQUIRE(prune::Pruner(options, observer).run_pass());
   }
 
@@ -122,7 +124,7 @@ class PruneMoveTest : public PruneRaceTest {
     fs::path source = fs::directory_iterator(get_cache())->path() / name;
     fs::path target = get_cache() / (source.parent_path().filename() == "a" ? "b" : "a") / name;
     fs::rename(get_cache() / "a" / name, source);
-    return prune_by_origin([&, move_count = 2 * scan_count]() mutable {
+    return prune_beside([&, move_count = 2 * scan_count]() mutable {
       if (move_count-- <= 0) return;
       fs::rename(source, target);
       if (sets_modify_time) run_shell_checked(R"(touch "$1")", {target});
@@ -134,7 +136,16 @@ class PruneMoveTest : public PruneRaceTest {
     EXPECT_EQ(renameat2(AT_FDCWD, left.c_str(), AT_FDCWD, right.c_str(), RENAME_EXCHANGE), 0);
   }
 
+  // The files in `a` and `b` are too new to be removed, so that each scan reports both.
+  void create_expired_directory() {
+    create_files("true");
+    create_file("moved/entry", 1, 2h);
+    filter_ = {};
+    max_age_ = 1h;
+  }
+
   prune::OriginFilter filter_;
+  std::optional<std::chrono::milliseconds> max_age_;
 };
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(PruneMoveTest, get_pool_transports());
 
@@ -161,7 +172,7 @@ TEST_P(PruneMoveTest, ReportsEntryWhoseDirectoryIsExchangedDuringEveryScan) {
   const fs::path last_path = fs::directory_iterator(get_cache())->path();
   const fs::path first_path = get_cache() / (last_path.filename() == "a" ? "b" : "a");
   run_shell_checked(R"(touch "$1/entry")", {last_path});
-  const auto report = prune_by_origin([&] { exchange_paths(first_path, last_path); });
+  const auto report = prune_beside([&] { exchange_paths(first_path, last_path); });
   EXPECT_THAT(report.unmet_target, testing::HasSubstr("may remain"));
 }
 
@@ -170,7 +181,7 @@ TEST_P(PruneMoveTest, ReportsEntryWhoseDirectoryIsExchangedAfterEveryListing) {
   create_files("true");
   const bool is_a_first = fs::directory_iterator(get_cache())->path().filename() == "b";
   run_shell_checked(R"(cd "$1" && touch $(seq 512))", {get_cache() / (is_a_first ? "a" : "b")});
-  const auto report = prune_by_origin([&, batch_index = 0]() mutable {
+  const auto report = prune_beside([&, batch_index = 0]() mutable {
     if (batch_index++ % 3 != 1) exchange_paths(get_cache() / "a", get_cache() / "b");
   });
   EXPECT_THAT(report.unmet_target, testing::HasSubstr("may remain"));
@@ -179,7 +190,7 @@ TEST_P(PruneMoveTest, ReportsEntryWhoseDirectoryIsExchangedAfterEveryListing) {
 // Each scan lists both directories and finds the entry, but its eviction opens the other one.
 TEST_P(PruneMoveTest, ReportsEntryWhoseDirectoryIsExchangedBeforeEveryEviction) {
   create_files("touch a/entry");
-  const auto report = prune_by_origin([&, directory_count = 0]() mutable {
+  const auto report = prune_beside([&, directory_count = 0]() mutable {
     if (++directory_count % 2 == 0) exchange_paths(get_cache() / "a", get_cache() / "b");
   });
   EXPECT_THAT(report.unmet_target, testing::HasSubstr("may remain"));
@@ -191,7 +202,30 @@ TEST_P(PruneMoveTest, SucceedsBesideTouchedDirectoryAndUnrelatedRename) {
     run_shell_checked(R"(cd "$1/.." && touch "$1/a" && mv other moved && mv moved other)",
                       {get_cache()});
   };
-  EXPECT_EQ(prune_by_origin(change_directories).unmet_target, "");
+  EXPECT_EQ(prune_beside(change_directories).unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
+}
+
+TEST_P(PruneMoveTest, MaxAgeRemovesEntryWhoseDirectoryIsMovedDuringSeveralScans) {
+  create_expired_directory();
+  EXPECT_EQ(prune_beside_moves("moved", 3).unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
+}
+
+TEST_P(PruneMoveTest, MaxAgeReportsDirectoryThatIsMovedDuringEveryScan) {
+  create_expired_directory();
+  EXPECT_THAT(prune_beside_moves("moved", 1000).unmet_target, testing::HasSubstr("are moved"));
+}
+
+TEST_P(PruneMoveTest, MaxAgeSucceedsBesideMountAndUnrelatedRename) {
+  create_expired_directory();
+  run_shell_checked(R"(cd "$1" && mkdir -p ../other covered/inner && mount -t tmpfs tmpfs covered)",
+                    {get_cache(1)});
+  const auto rename_directory = [&] {
+    run_shell_checked(R"(cd "$1/.." && mv other moved && mv moved other)", {get_cache()});
+  };
+  EXPECT_EQ(prune_beside(rename_directory).unmet_target, "");
+  run_shell_checked(R"(umount "$1/covered")", {get_cache(1)});
   EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
 }
 
@@ -214,7 +248,7 @@ TEST_P(PruneMoveTest, SucceedsBesideRenamesOfMatchingFilesOutsideItsTree) {
                          done)",
                       {get_cache()});
   };
-  EXPECT_EQ(prune_by_origin(rename_files).unmet_target, "");
+  EXPECT_EQ(prune_beside(rename_files).unmet_target, "");
   EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
 }
 
@@ -225,7 +259,7 @@ TEST_P(PruneMoveTest, SucceedsBesideChangesOutsideItsDirectory) {
     run_shell_checked(R"(cd "$1/.." && echo line >> log && mv other moved && mv moved other)",
                       {get_cache()});
   };
-  EXPECT_EQ(prune_by_origin(change_other_files).unmet_target, "");
+  EXPECT_EQ(prune_beside(change_other_files).unmet_target, "");
   EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
 }
 

@@ -93,7 +93,8 @@ Result<void> check_existing_file(const ReplicaServiceOptions& options) {
   });
   if (!superblock || !has_valid_checksum(*superblock)) return {};
   const Result<void> result = options.check_superblock(*superblock);
-  return result ? result : add_error_context(options.path.native(), result.error());
+  if (!result) return add_error_context(options.path.native(), result.error());
+  return {};
 }
 
 Result<int> serve_replicas(const ServeArguments& arguments) {

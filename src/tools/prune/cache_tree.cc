@@ -174,9 +174,8 @@ class TreeScanner {
       ++directory.entry_count;
       if (entry.d_type == DT_DIR) {
         stack.push_back(&add_directory(directory, entry));
-      } else if (entry.d_ino >= kFirstOverlaySerialNumber &&
-                 (mount_points_.empty() ||
-                  !mount_points_.contains(directory.get_path() + entry.d_name))) {
+        if (is_mount_point(directory, entry)) add_covered_directory(descriptor, entry);
+      } else if (entry.d_ino >= kFirstOverlaySerialNumber && !is_mount_point(directory, entry)) {
         directory.names.append(entry.d_name).push_back('\0');
         ++file_count;
       }
@@ -190,6 +189,16 @@ class TreeScanner {
     if (file_count > kFilesPerTask) large_directories_.push_back(&directory);
     total_file_count_ += file_count;
     return {};
+  }
+
+  bool is_mount_point(const CacheDirectory& parent, const dirent& entry) const {
+    return !mount_points_.empty() && mount_points_.contains(parent.get_path() + entry.d_name);
+  }
+
+  void add_covered_directory(int parent_fd, const dirent& entry) {
+    const Result<fuse::EntryState> state = read_entry_state(parent_fd, entry.d_name);
+    const std::scoped_lock lock(mutex_);
+    if (state) tree_.covered_directories.insert(state->inode);
   }
 
   CacheDirectory& add_directory(const CacheDirectory& parent, const dirent& entry) {
@@ -282,6 +291,14 @@ std::string CacheDirectory::get_path() const {
   }
   std::ranges::reverse(path);
   return path;
+}
+
+std::unordered_set<InodeNumber> CacheTree::list_directory_inodes() const {
+  std::unordered_set<InodeNumber> inodes;
+  for (const CacheDirectory& directory : directories) {
+    if (directory.inode != InodeNumber{}) inodes.insert(directory.inode);
+  }
+  return inodes;
 }
 
 Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer,

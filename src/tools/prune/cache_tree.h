@@ -6,6 +6,7 @@
 #include <functional>
 #include <span>
 #include <string>
+#include <unordered_set>
 #include <utility>
 #include <vector>
 
@@ -70,6 +71,9 @@ struct OtherFiles {
 };
 
 struct CacheTree {
+  // Without the directories that could not be listed.
+  std::unordered_set<InodeNumber> list_directory_inodes() const;
+
   std::deque<CacheDirectory> directories;  // Parents precede their children.
   // The cache entries, least recently used first, in an order on which all hosts agree. The names
   // of one inode are adjacent.
@@ -77,6 +81,7 @@ struct CacheTree {
   OtherFiles other_files;
   // With an origin filter, the matching inodes that have no name that is a cache entry.
   std::vector<InodeNumber> non_entry_inodes;
+  std::unordered_set<InodeNumber> covered_directories;  // Another mount hides their content.
   bool has_missing_name = false;  // One was removed or renamed during the scan.
   // A listed directory was gone when it was opened, or, with an origin filter, was another inode.
   bool has_missing_directory = false;

@@ -62,6 +62,8 @@ Result<PruneReport> Pruner::run_pass() {
     unmet_target =
         TRY(needs_verification ? evict_unverified_entries(root.get())
                                : evict_moved_entries(root.get(), scan_.tree.has_missing_name));
+    if (unmet_target.empty() && options_.origin_filter.is_empty())
+      unmet_target = TRY(evict_moved_directories(root.get()));
   }
   is_first_pass_ = false;
   const std::lock_guard lock(mutex_);
@@ -119,6 +121,28 @@ Result<std::string> Pruner::evict_moved_entries(int root_fd, bool may_lack_entri
     if (!target.empty()) return target;
   }
   return "";
+}
+
+// A directory that moves from a part that the scan has not listed into one that it has leaves no
+// trace in the scan. Only the table shows it.
+Result<std::string> Pruner::evict_moved_directories(int root_fd) {
+  // Its origins match no file.
+  const InodeQuery query{.min_origin = {.birth_time = 1}};
+  std::optional<InodeVersions> first_versions;
+  for (int scan_count = 1;; ++scan_count) {
+    if (report_.failure_count > 0 ||
+        TRY(load_move_count(root_fd)) == scan_.tree.directories.front().scope.move_count) {
+      return "";
+    }
+    const InodeVersions versions = TRY(scan_inode_table(root_fd, query, options_.thread_count));
+    // Later directories must not cause further scans.
+    if (!first_versions) first_versions = versions;
+    if (!lacks_directory(scan_.tree, *first_versions, versions)) return "";
+    if (scan_count == kMaxVerificationCount) return "directories are moved during every scan";
+    TRY(replace_scan());
+    std::string target = TRY(scan_and_evict(root_fd, /*has_new_scan=*/true));
+    if (!target.empty()) return target;
+  }
 }
 
 Result<std::string> Pruner::evict_unverified_entries(int root_fd) {

@@ -85,6 +85,8 @@ class Pruner {
   // After scan_and_evict() with an origin filter: scans until no matching file can have been
   // missed.
   Result<std::string> evict_unverified_entries(int root_fd);
+  // Without an origin filter: scans until no directory can have been missed.
+  Result<std::string> evict_moved_directories(int root_fd);
   // Works on the current scan, and returns a description of a target that it cannot meet.
   Result<std::string> evict_to_targets(int root_fd);
   Result<double> get_min_free_fraction(const SpaceUsage& usage) const;

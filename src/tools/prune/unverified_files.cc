@@ -1,10 +1,6 @@
 #include "tools/prune/unverified_files.h"
 
-#include <bit>
 #include <unordered_set>
-
-#include "common/bits.h"
-#include "common/thread/parallel_tasks.h"
 
 namespace poolfs::prune {
 namespace {
@@ -13,49 +9,11 @@ namespace {
 // a log is, counts as verified once this many scans have not found it.
 constexpr int kMaxWriteCount = 3;
 
-Result<void> append_versions(int root_fd, InodeQuery query, std::vector<InodeVersion>& versions) {
-  const Result<InodeVersionPage> page = fuse::list_inode_versions(root_fd, query);
-  if (page) {
-    std::ranges::copy(std::span(page->versions).first(page->count), std::back_inserter(versions));
-    return {};
-  }
-  if (page.error().code != EOVERFLOW || query.bucket_count == 1)
-    return tl::make_unexpected(page.error());
-  query.bucket_count /= 2;
-  TRY(append_versions(root_fd, query, versions));
-  query.first_bucket += query.bucket_count;
-  return append_versions(root_fd, query, versions);
-}
-
 }  // namespace
 
-Result<UnverifiedFiles::Versions> UnverifiedFiles::scan_table() const {
-  constexpr uint64_t kBucketsPerTask = InodeVersionPage::kMaxBucketCount;
-  static_assert(std::has_single_bit(kBucketsPerTask));
-  const uint64_t bucket_count = TRY(fuse::list_inode_versions(root_fd_, query_)).table_bucket_count;
-  std::mutex mutex;
-  Versions versions;
-  const auto scan_buckets = [&](size_t index) -> Result<void> {
-    InodeQuery query = query_;
-    query.first_bucket = index * kBucketsPerTask;
-    query.bucket_count = kBucketsPerTask;
-    std::vector<InodeVersion> additions;
-    TRY(append_versions(root_fd_, query, additions));
-    const std::scoped_lock lock(mutex);
-    for (const InodeVersion& version : additions) versions[version.inode] = version;
-    return {};
-  };
-  TRY(run_parallel_tasks(divide_up(bucket_count, kBucketsPerTask), thread_count_, scan_buckets));
-  return versions;
-}
-
-Result<uint64_t> UnverifiedFiles::load_move_count() const {
-  return TRY(fuse::list_inode_versions(root_fd_, query_)).directory_move_count;
-}
-
 Result<void> UnverifiedFiles::load_files() {
-  move_count_ = TRY(load_move_count());
-  versions_ = TRY(scan_table());
+  move_count_ = TRY(load_move_count(root_fd_));
+  versions_ = TRY(scan_inode_table(root_fd_, query_, thread_count_));
   for (const auto& [inode, version] : versions_) {
     if (version.parent == InodeNumber{} && version.location != InodeLocation::kOutside)
       write_counts_[inode] = 0;
@@ -72,12 +30,9 @@ bool UnverifiedFiles::is_scan_complete(const CacheTree& tree) const {
 
 // A new directory holds only what has moved there, or is new too. One of the base image enters the
 // table with its first change.
-bool UnverifiedFiles::has_changed_directory(const Versions& old_versions,
+bool UnverifiedFiles::has_changed_directory(const InodeVersions& old_versions,
                                             const CacheTree& tree) const {
-  std::unordered_set<InodeNumber> scanned_directories;
-  for (const CacheDirectory& directory : tree.directories) {
-    if (directory.inode != InodeNumber{}) scanned_directories.insert(directory.inode);
-  }
+  const std::unordered_set<InodeNumber> scanned_directories = tree.list_directory_inodes();
   const bool is_complete = is_scan_complete(tree);
   // Not being a snapshot, the parents can form a cycle.
   std::unordered_set<InodeNumber> visited_directories;
@@ -104,14 +59,15 @@ bool UnverifiedFiles::has_changed_directory(const Versions& old_versions,
 Result<void> UnverifiedFiles::remove_verified_files(const CacheTree& tree) {
   for (const InodeNumber inode : tree.non_entry_inodes) write_counts_.erase(inode);
   if (write_counts_.empty()) return {};
-  const uint64_t old_move_count = std::exchange(move_count_, TRY(load_move_count()));
-  const Versions old_versions = std::exchange(versions_, TRY(scan_table()));
+  const uint64_t old_move_count = std::exchange(move_count_, TRY(load_move_count(root_fd_)));
+  const InodeVersions old_versions =
+      std::exchange(versions_, TRY(scan_inode_table(root_fd_, query_, thread_count_)));
   std::erase_if(write_counts_, [&](const auto& file) {
     const auto version = versions_.find(file.first);
     return version == versions_.end() || version->second.location == InodeLocation::kOutside;
   });
   // chmod() and utimes() change the change time of a directory too.
-  if (TRY(load_move_count()) != old_move_count && has_changed_directory(old_versions, tree))
+  if (TRY(load_move_count(root_fd_)) != old_move_count && has_changed_directory(old_versions, tree))
     return {};
   for (auto file = write_counts_.begin(); file != write_counts_.end();) {
     const InodeVersion& old_version = old_versions.at(file->first);

@@ -11,9 +11,7 @@
 // opened the listed inode for each name of a directory.
 #pragma once
 
-#include <unordered_map>
-
-#include "tools/prune/cache_tree.h"
+#include "tools/prune/inode_table.h"
 
 namespace poolfs::prune {
 
@@ -29,17 +27,13 @@ class UnverifiedFiles {
   size_t get_count() const { return write_counts_.size(); }
 
  private:
-  using Versions = std::unordered_map<InodeNumber, InodeVersion>;
-
-  Result<Versions> scan_table() const;
-  Result<uint64_t> load_move_count() const;
   bool is_scan_complete(const CacheTree& tree) const;
-  bool has_changed_directory(const Versions& old_versions, const CacheTree& tree) const;
+  bool has_changed_directory(const InodeVersions& old_versions, const CacheTree& tree) const;
 
   int root_fd_;
   InodeQuery query_;
   size_t thread_count_;
-  Versions versions_;        // Of the latest table scan.
+  InodeVersions versions_;   // Of the latest table scan.
   uint64_t move_count_ = 0;  // Of directories, before the latest table scan.
   // For each unverified file, the number of scans during which it was written.
   std::unordered_map<InodeNumber, int> write_counts_;

@@ -1,0 +1,22 @@
+// The inodes of the pool's table, which a scan finds however they move.
+#pragma once
+
+#include <unordered_map>
+
+#include "tools/prune/cache_tree.h"
+
+namespace poolfs::prune {
+
+using InodeVersions = std::unordered_map<InodeNumber, InodeVersion>;
+
+// Returns what FileSystem::list_inode_versions() selects for `query` in all buckets.
+Result<InodeVersions> scan_inode_table(int root_fd, const InodeQuery& query, size_t thread_count);
+// Of all directories of the pool.
+Result<uint64_t> load_move_count(int root_fd);
+
+// True if `tree` lacks a directory that is in `earlier_versions`, and that is below the root of
+// `tree` in `versions`, and not hidden by a mount.
+bool lacks_directory(const CacheTree& tree, const InodeVersions& earlier_versions,
+                     const InodeVersions& versions);
+
+}  // namespace poolfs::prune
