@@ -16,6 +16,7 @@ import time
 from servers_harness import read_file, run_test, write_file
 
 MACHINES = ["a", "b", "c"]
+POOL_SIZE = "512M"
 BLOCK_SIZE = 256 << 10
 
 
@@ -36,13 +37,13 @@ def count_failed_reads(path, contents):
 
 
 def test(network, is_control):
-    url = network.start_ring(MACHINES, size="512M")
+    url = network.start_ring(MACHINES, size=POOL_SIZE)
     path = network.mount_pool("host", url)
     for index in range(100):
         write_file(f"{path}/file{index}", b"version 1")
     network.stop_server("a")
     old_copy = read_file(network.get_pool_path("a"))
-    network.start_ring_server("a", MACHINES)
+    network.start_ring_server("a", MACHINES, size=POOL_SIZE)
     assert network.wait_for_redundancy(url)
     contents = {f"file{index}": b"version 2" for index in range(200)}
     for name, content in contents.items():
@@ -68,7 +69,7 @@ def test(network, is_control):
     if network.servers["a"].poll() is None:
         time.sleep(1)
         network.stop_server("a")
-    network.start_ring_server("a", MACHINES)
+    network.start_ring_server("a", MACHINES, size=POOL_SIZE)
     assert network.wait_for_redundancy(url)
     network.unmount_pool("host")
     if path := network.try_mount("new", url):
