@@ -8,7 +8,7 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 | Refresh of the attributes (`kRefreshTimeout`) | 60 s counted; 2 s in a WRITE | ESTALE |
 | Other loopback calls (`LoopbackClient::kTimeout`) | 2 s counted | ESTALE for a path or the hidden directory; an error for a directory lock; an invalidation in place of a read of cached pages |
 | The inode's lock in a refresh | 2 s counted | **Assumes** that the kernel has applied an earlier SETATTR or LINK reply. Wrong only if its thread has not run for that long |
-| Earlier parts of an asynchronous or uninspected append (`kPartTimeout`, `kUnknownPartTimeout`) | 5 s or 0.2 s counted | EAGAIN if the write is known to be a later part. Otherwise **it goes on**, since there may be no earlier part |
+| Earlier parts of an asynchronous or uninspected append (`kPartTimeout`, `kUnknownPartTimeout`) | 5 s or 0.2 s counted | After 0.2 s, [EAGAIN](bug-later-part-of-append-overwrites-data.md) unless the cached size is current. After 5 s, EAGAIN if the write is known to be a later part, and otherwise **it goes on** |
 | Their inspection (`kPartInspectionTimeout`) | 50 ms | Waits as an append does |
 | Write-back for `stat` (`kStatTimeout`) | 2 s | Saves the pages by comparison |
 | WRITEs after a snapshot | 2 s counted | Another host's later write to the page gives a false EIO |
@@ -28,7 +28,7 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 The two rows in bold can still decide an answer. Each ends a wait that can otherwise be a deadlock, and [removing either failed](leads-of-pages.md):
 
 - The inode's lock. The daemon cannot always tell whether a GETATTR holds that lock, and the kernel does not show who does. Reading the attributes back does not prove that the reply was applied, since a lookup can have set the same values.
-- Earlier parts. A WRITE does not say whether it is the first of its call. Waiting without a limit would hang a write that has no earlier part, and EAGAIN would fail it.
+- Earlier parts. A WRITE does not say whether it is the first of its call. Waiting without a limit would hang a write that has no earlier part. The parts of a right call can also reach the 5 s, if they overtake each other, so EAGAIN would fail that call.
 
 ## The waits for a RELEASE
 

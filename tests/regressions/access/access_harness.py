@@ -3,6 +3,7 @@
 import ctypes
 import encodings.idna  # noqa: F401. Other users may be unable to read the standard library later.
 import errno
+import fcntl
 import http.client
 import os
 import pickle
@@ -105,6 +106,12 @@ def get_outcome(function):
         return function()
     except OSError as error:
         return errno.errorcode.get(error.errno, repr(error))
+
+
+def is_lock_refused(descriptor):
+    if get_outcome(lambda: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)):
+        return True
+    fcntl.flock(descriptor, fcntl.LOCK_UN)
 
 
 def switch_user(uid, gid=None, groups=()):

@@ -3,21 +3,14 @@
 thread, and each of its request threads waits for the server. The host must then refuse the flock
 (LCK7). With --control, no request waits.
 """
-import fcntl
 import os
 import resource
 import signal
 import threading
 
-from access_harness import Cluster, get_outcome, run_test, wait_until
+from access_harness import Cluster, is_lock_refused, run_test, wait_until
 
 WAITING_CALL_COUNT = 100
-
-
-def is_lock_refused(descriptor):
-    if get_outcome(lambda: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)):
-        return True
-    fcntl.flock(descriptor, fcntl.LOCK_UN)
 
 
 def test_outage(binary, is_control):

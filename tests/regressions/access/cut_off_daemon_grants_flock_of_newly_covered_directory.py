@@ -3,7 +3,6 @@
 descriptor on and exits, a mount covers the path, and the server stops. The host must then refuse
 the flock (LCK7). With --control, no mount covers the path.
 """
-import fcntl
 import os
 import signal
 import socket
@@ -11,7 +10,7 @@ import socket
 from access_harness import (
     Cluster,
     check_call_result,
-    get_outcome,
+    is_lock_refused,
     libc,
     run_as_user,
     run_test,
@@ -19,12 +18,6 @@ from access_harness import (
 )
 
 DAEMON_ID = 65534
-
-
-def is_lock_refused(descriptor):
-    if get_outcome(lambda: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)):
-        return True
-    fcntl.flock(descriptor, fcntl.LOCK_UN)
 
 
 def test_outage(binary, is_control):

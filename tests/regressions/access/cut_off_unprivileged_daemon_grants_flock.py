@@ -15,7 +15,7 @@ import time
 from access_harness import (
     Cluster,
     check_call_result,
-    get_outcome,
+    is_lock_refused,
     libc,
     run_as_user,
     run_test,
@@ -24,12 +24,6 @@ from access_harness import (
 
 DAEMON_ID, MNT_DETACH = 65534, 2
 CASES = ("renamed", "parent_renamed", "removed", "covered", "detached", "unreadable")
-
-
-def is_lock_refused(descriptor):
-    if get_outcome(lambda: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)):
-        return True
-    fcntl.flock(descriptor, fcntl.LOCK_UN)
 
 
 def has_descriptor(host):

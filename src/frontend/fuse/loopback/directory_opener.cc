@@ -88,7 +88,7 @@ Result<FileDescriptor> DirectoryOpener::open_directory(const Target& target,
     state.file = TRY(open_target(state.mount, root, path, target)).release();
     return {};
   };
-  const Result<void> result = thread.run_task(open_from_root, timer);
+  Result<void> result = thread.run_task(open_from_root, timer);
   if (result) return thread.take_file();
   const Error& error = result.error();
   if (error.is_outage || error.code == ETIMEDOUT || error.code == EINTR)
@@ -96,7 +96,7 @@ Result<FileDescriptor> DirectoryOpener::open_directory(const Target& target,
   const auto directories = TRY(ThreadDirectories::open(target.opener_thread_id, device_number_));
   const auto open_from_links = [=, links = directories.get_links()](State& state) -> Result<void> {
     std::optional<FileDescriptor> directory = search_directories(state.mount, links, path, target);
-    if (!directory) return result;
+    if (!directory) return tl::make_unexpected(error);
     state.file = directory->release();
     return {};
   };

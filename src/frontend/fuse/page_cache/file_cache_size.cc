@@ -250,6 +250,7 @@ void FileCache::wait_for_smaller_refresh(FileNode& file, uint64_t end,
 Reply FileCache::hold_inode_lock(FileNode& file, const PrepareWait& prepare_wait) {
   const IdleInodeLock inode_lock(file);
   file.set_zeroed_range({}, 0);
+  file.update_size([](CachedSize& size) { size.forget_superseded_sizes(); });
   TRY(lock_mutex(file.refresh_mutex, prepare_wait));
   return make_error(ENODATA);
 }

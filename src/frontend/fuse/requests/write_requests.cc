@@ -140,14 +140,15 @@ Result<size_t> PoolHandler::write_in_order(const RequestContext& context, Handle
   if (size && offset + *size > file.copy_size().get_current_lower_bound()) extension.emplace(file);
   if (size && is_appended) {
     file.update_size([&](CachedSize& cached) { cached.continue_append_at(offset + *size); });
-  } else if (size || !may_have_later_parts(arguments) ||
-             !read_call_flags_unlocked(context.request, arguments, lock)
-                  .map([](const WriteCallFlags& call_flags) {
-                    return call_flags.has_append_submission;
-                  })
-                  .value_or(true)) {
-    // Otherwise the later parts need the old bounds, until the kernel's truncation ends the call.
+  } else if (size || !has_asynchronous_requests(arguments.flags) ||
+             (!may_have_later_parts(arguments) && !may_be_later_part)) {
     extend_cached_size(file, offset, size.value_or(0));
+  } else if (const auto call_flags = read_call_flags_unlocked(context.request, arguments, lock);
+             call_flags && call_flags->is_append.has_value()) {
+    extend_cached_size(file, offset, 0);
+  } else {
+    // The other parts need the old bounds until the call has ended, and with it the inode's lock.
+    client_.start_locking_inode(file.node_id);
   }
   return size;
 }
@@ -164,23 +165,27 @@ Result<void> PoolHandler::wait_for_earlier_parts(const RequestContext& context, 
       read_call_flags(context.request, arguments, kPartInspectionTimeout);
   // Waiting like an append costs only time.
   const WriteCallFlags call_flags = inspection.value_or(WriteCallFlags{.is_append = true});
+  // A refresh can come between two parts, so the superseded sizes count too.
+  const auto has_only_current_size = [&]() -> Result<bool> {
+    const uint64_t size = TRY(file_system_.get_attributes(context.caller, file.inode)).size;
+    const CachedSize cached_size = file.copy_size();
+    return cached_size.is_exactly(size) && cached_size.get_lower_bound() == size;
+  };
   std::chrono::milliseconds timeout = kPartTimeout;
   if (!call_flags.is_append.value_or(has_append_flag && !call_flags.has_no_append_submission)) {
     // It is probably no append. If it is one, its offset is right unless the size is out of date.
     if (call_flags.is_append) return {};
-    const bool is_likely = call_flags.has_append_submission;
-    if (!is_likely && arguments.offset <= file.copy_size().get_latest()) return {};
-    const uint64_t size = TRY(file_system_.get_attributes(context.caller, file.inode)).size;
-    const CachedSize cached_size = file.copy_size();
-    if (cached_size.is_exactly(size) && (!is_likely || cached_size.get_lower_bound() == size))
-      return {};
-    if (!is_likely) timeout = kUnknownPartTimeout;
+    if (TRY(has_only_current_size())) return {};
+    if (!call_flags.has_append_submission) timeout = kUnknownPartTimeout;
   }
   for (DeadlockTimer timer = client_.start_timer(stop_token, timeout);
        !is_next_part(file.copy_size(), arguments.offset);) {
     if (file.failed_writer_id.load() == thread_id) return make_error(EAGAIN);
     if (Result<void> wait = timer.check_expiry(); !wait) {
       if (wait.error().code != ETIMEDOUT) return wait;
+      // If the call is unknown, its offset is right for an append only at the current size.
+      if (timeout == kUnknownPartTimeout)
+        return TRY(has_only_current_size()) ? Result<void>() : make_error(EAGAIN);
       // An append starts only at a size that the kernel had, so this would overtake a part.
       const bool is_later_part = inspection && call_flags.is_append.value_or(false) &&
                                  !file.copy_size().is_possible(arguments.offset);
