@@ -116,7 +116,7 @@ run_stage_tests() {
 
 # run_guest_scripts KERNEL: runs the regression scripts whose bugs the host's kernel may not show.
 run_guest_scripts() {
-  local name names
+  local name names status=0
   names=$(tests/regressions/run --list-for-kernel "$1")
   # This bug is fixed, and only Linux 6.12 would show it again.
   if [[ $1 == 6.12 ]]; then names+=' access/truncated_stores_reappear'; fi
@@ -126,6 +126,8 @@ run_guest_scripts() {
       echo "passed $SECONDS s $name"
     else
       echo "FAILED $name"
+      status=1
     fi
   done
+  return "$status"
 }
