@@ -25,7 +25,7 @@ The measurements below were taken on Linux 7.3 at a load of 35 to 115, so their 
 | Spin's results are cached | 197 s | 1 s |
 | The defects compile through ccache | 33 CPU-minutes | See below |
 | The release build in a new checkout, whose ccache already worked | | 11 s on 8 cores |
-| Downloads are outside the checkout | 2 to 3 minutes | 1 s |
+| Downloads are outside the checkout | 20 s to 3 minutes | 1 s |
 | CTest gets the last durations, and starts the longest tests first | A tail of up to 90 s in each of four runs | Not measured alone |
 | One CTest process runs the io_uring, conda, main-job, ASan and TSan tests | Five runs in turn | Not measured alone |
 | The guests, the defects and the simulators under ASan run beside those tests, which use about half of their reserved cores | In turn | Not measured alone |
@@ -56,7 +56,7 @@ Concurrent CTest processes were rejected too. `ProtectionTest` changes sysctls o
 - A new PID namespace gives every test the same PIDs, and `core_harness.py` chooses its one CPU by PID. All those scripts would have shared a CPU, so the namespace's PIDs start from the outer PID.
 - A private `/tmp` hides a checkout that is in `/tmp`. Each entry that the command line or the environment names is bound into the new one.
 - CTest's timeout kills the process that would keep the logs, so `run-isolated` has the test's timeout, and CTest's is 10 s longer.
-- Fifteen Python harnesses remove their directories before their verdict is known. `sitecustomize.py` makes `shutil.rmtree` copy the logs first, which also covers later harnesses.
+- Fourteen Python harnesses remove their directories before their verdict is known. `sitecustomize.py` makes `shutil.rmtree` copy the logs first, which also covers later harnesses.
   A process that watched for logs was rejected, since it would touch the mounts of stopped daemons.
 
 The tools from conda-forge first moved to `~/.cache`, which failed two cases. User nobody cannot enter root's home, and `bazel.sh` took a JVM warning with that path for a warning about the cache.

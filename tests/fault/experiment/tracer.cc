@@ -186,10 +186,11 @@ bool Tracer::run_until(const std::function<bool(const Step&)>& should_stop,
                        const std::future<void>& call) {
   for (const auto& [thread_id, state] : threads_) {
     // A request that arrives in a spare io_uring entry runs on a thread that waits on a futex.
-    // So does the inspection of a request's caller.
+    // So does the inspection of a request's caller. The scan for submounts waits for such an
+    // inspection while it holds a mutex that the rename of a directory needs.
     const std::string name = read_thread_attribute(pid_, thread_id, "comm");
     if (!is_sleeping(read_registers(thread_id)) || name == "fuse-relayed" ||
-        name == "fuse-inspect") {
+        name == "fuse-inspect" || name == "fuse-submounts") {
       step_thread(thread_id, 0);
     }
   }
