@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(poolfs VERSION 1.2.0 LANGUAGES CXX
+project(poolfs VERSION 1.3.0 LANGUAGES CXX
         DESCRIPTION "File system that many hosts mount from one shared memory pool")
 
 option(BUILD_TESTING "Build the tests and benchmarks" ON)

@@ -7,8 +7,7 @@
 namespace poolfs {
 
 // A Volume with its services and its Maintenance, from joining a pool until leaving it.
-class JoinedVolume final : private VolumeServices {
- public:
+struct JoinedVolume final : private VolumeServices {
   static Result<std::unique_ptr<JoinedVolume>> join(std::unique_ptr<PoolContext> pool_context,
                                                     const FileSystemOptions& options);
 
