@@ -18,3 +18,18 @@
 **What remains.** A shorter delay, a death just after the commit, and all but two of the directories of an eviction's group.
 
 **Test.** `delayed_rename_keeps_directory_time.py` and `paused_rename_keeps_directory_time.py` in `tests/regressions/core/`. Both fail without the fix, the second in 3 of 4 runs.
+
+## A shorter delay (open)
+
+**How it shows.** A proxy holds a rename's commit only while another host creates a file, and takes the directory's times and listing. In 5 of 5 runs the listing then changed and the times did not, each in the first round.
+Without a proxy, the other host's change, `stat` and listing must all fit between the stamp and the commit of the first.
+
+**Attempt.** With a limit of 0 instead of 0.1 s, the script passed 5 of 5 runs. But a remote host's publication into a directory with two shards then took 12.2 messages instead of 10.2, in each of three runs of 500.
+That is two more round trips on the main job, whose cache entries nobody finds by a directory's time. It was not kept.
+
+| Not built | Objection |
+|---|---|
+| Load the other shards' times in the commit's own batch | It needs no round trip while the stamp is the latest. In a busy directory it rarely is, and each hidden stamp costs a second commit |
+| Report the latest time plus a small part of each other recent shard's time | That rises at every change, and costs writers nothing. But it can lie milliseconds ahead, and a host stamps later than each time that it has seen, so the lead would accumulate |
+
+**Test.** `core/briefly_delayed_rename_keeps_directory_time`, an expected failure.

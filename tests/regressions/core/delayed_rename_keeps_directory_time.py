@@ -10,12 +10,7 @@ import threading
 import time
 
 from engine_harness import SetupError, run_script
-from proxy_harness import PausableProxy
-
-
-def get_state(directory):
-    status = os.stat(directory)
-    return (status.st_mtime_ns, status.st_ctime_ns), sorted(os.listdir(directory))
+from proxy_harness import PausableProxy, add_directory_shards, get_directory_state
 
 
 def find_violation(cluster, is_control):
@@ -27,15 +22,7 @@ def find_violation(cluster, is_control):
     for index in range(4):
         directory, delayed_directory = f"{observer_mount}/{index}", f"{delayed_mount}/{index}"
         os.mkdir(directory)
-        # Each host gets its own shard of the directory by a retry after a conflict.
-        threads = [
-            threading.Thread(target=create_and_remove_files, args=(path, name))
-            for path, name in ((directory, "first"), (delayed_directory, "second"))
-        ]
-        for thread in threads:
-            thread.start()
-        for thread in threads:
-            thread.join(20)
+        add_directory_shards(directory, delayed_directory)
         open(f"{delayed_directory}/result.tmp", "w").close()
         paths = (f"{delayed_directory}/result.tmp", f"{delayed_directory}/published_result")
         thread = threading.Thread(target=os.rename, args=paths)
@@ -47,13 +34,13 @@ def find_violation(cluster, is_control):
         time.sleep(1)
         open(f"{directory}/other", "w").close()
         time.sleep(1)
-        old_times, old_names = get_state(directory)
+        old_times, old_names = get_directory_state(directory)
         proxy.is_forwarding.set()
         if is_control:
             thread.start()
         thread.join(20)
         time.sleep(1)
-        new_times, new_names = get_state(directory)
+        new_times, new_names = get_directory_state(directory)
         if new_names == old_names:
             raise SetupError("the rename did not take effect after the first listing")
         if new_times == old_times:
@@ -62,12 +49,6 @@ def find_violation(cluster, is_control):
                 f"st_mtime_ns and st_ctime_ns stay {new_times}"
             )
     return None
-
-
-def create_and_remove_files(directory, name):
-    for _ in range(200):
-        open(f"{directory}/{name}", "w").close()
-        os.unlink(f"{directory}/{name}")
 
 
 run_script(find_violation)

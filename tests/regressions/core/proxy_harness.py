@@ -1,4 +1,7 @@
-"""A TCP proxy on loopback that holds all traffic of one host on request."""
+"""A TCP proxy on loopback that holds all traffic of one host on request, and the set-up of the
+scripts that delay a directory's change with it.
+"""
+import os
 import socket
 import threading
 
@@ -33,3 +36,28 @@ class PausableProxy:
             target.shutdown(socket.SHUT_WR)
         except OSError:
             pass
+
+
+def get_directory_state(directory):
+    status = os.stat(directory)
+    return (status.st_mtime_ns, status.st_ctime_ns), sorted(os.listdir(directory))
+
+
+def add_directory_shards(*paths):
+    """`paths` name one directory on several hosts. Each host gets its own shard of it by a retry
+    after a conflict.
+    """
+
+    def create_and_remove_file(path):
+        for _ in range(200):
+            open(path, "w").close()
+            os.unlink(path)
+
+    threads = [
+        threading.Thread(target=create_and_remove_file, args=(f"{path}/{index}",))
+        for index, path in enumerate(paths)
+    ]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join(20)
