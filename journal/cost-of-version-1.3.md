@@ -1,0 +1,20 @@
+# What the changes of version 1.3 cost
+
+The ranges overlap in five of six rows. Two copies over HTTP are about a tenth faster, although a primary now verifies the pages that it uses.
+
+19255a7 and fc190b7d ran alternately, three times each, on an idle machine with 32 cores. Cells are operations per second of `poolfs bench --duration 3s --sizes small` on the 8 hosts of
+`poolfs cluster up`. Mounts use `/dev/fuse` and one client each. HTTP has four clients for each host and a budget of 200 MiB, so the hosts evict. No run had an error.
+
+| | 19255a7 | fc190b7d |
+|---|---|---|
+| Mapped, mount | 25,423, 25,379, 23,557 | 26,372, 22,922, 26,017 |
+| Mapped, HTTP | 454,383, 435,826, 422,769 | 431,549, 397,790, 438,217 |
+| One server, mount | 6,319, 6,097, 5,829 | 6,206, 5,763, 6,168 |
+| One server, HTTP | 79,614, 78,445, 79,992 | 80,847, 78,103, 80,891 |
+| Three replicated members, mount | 3,917, 3,766, 3,672 | 3,853, 3,534, 3,853 |
+| Three replicated members, HTTP | 27,806, 24,428, 28,370 | 31,203, 29,952, 30,637 |
+| Mapped, HTTP: p99 of a store in µs | 238, 270, 266 | 270, 295, 299 |
+| `./dev build` without a compiler cache, in s, one run | 99 | 75 |
+
+The p99 of a store on the mapped pool is about a tenth higher. The first build also installed the packages, so the last row overstates the gain of the compiled driver.
+All changes were timed together, so the gain in the replicated row is not attributed to one of them.
