@@ -10,7 +10,8 @@ namespace poolfs {
 
 struct DirectoryState {
   Attributes attributes;
-  uint64_t rename_version = 0;  // See MountSupport::get_directory_rename_version().
+  // See MountSupport::get_directory_rename_version(). Empty for a sealed inode, which cannot move.
+  std::optional<uint64_t> rename_version;
 };
 
 struct ContentState {

@@ -117,6 +117,7 @@ Result<DirectoryState> MountSupport::get_directory_state(FileSystem& file_system
   return file_system.volume_->run(
       caller, Access::kRead, [&](Context& context) -> Result<DirectoryState> {
         const Inode inode = TRY(load_inode(context, directory));
+        if (inode.is_sealed) return DirectoryState{TRY(load_attributes(context, inode)), {}};
         const PoolOffset address = context.layout.get_directory_move_word();
         context.txn.refresh(address);
         const Attributes attributes = TRY(load_attributes(context, inode));
