@@ -2,7 +2,7 @@
 //
 // Its memory and most of its files in /proc are behind its mmap_lock and exec_update_lock. It can
 // hold those while it waits for any file system, this one included, and only SIGKILL ends a wait
-// for them. So every such read runs in an Inspection.
+// for them. So every read that can meet such a holder runs in an Inspection.
 #pragma once
 
 #include <chrono>

@@ -481,11 +481,10 @@ bool may_hold_rename_locks(uint32_t thread_id) {
 }
 
 bool is_thread_checking_permission(uint32_t thread_id) {
-  // This runs once the thread sleeps. Its frames above the request then stay until the reply.
-  const auto is_in_check = [=](const SystemCall&) {
-    return read_kernel_stack(thread_id).find(" fuse_permission+") != std::string::npos;
-  };
-  return can_read_kernel_stacks() && classify_system_call(thread_id, is_in_check).value_or(false);
+  // read_system_call() returns once the thread sleeps. Its frames above the request then stay until
+  // the reply.
+  return can_read_kernel_stacks() && read_system_call(thread_id) &&
+         read_kernel_stack(thread_id).find(" fuse_permission+") != std::string::npos;
 }
 
 HeldLock find_lock_of_permission_check(uint32_t thread_id) {
@@ -512,7 +511,10 @@ bool is_checking_locked_inode(uint32_t thread_id) {
       return (call.arguments[call.number == SYS_open ? 1 : 2] & O_CREAT) != 0;
     return find_created_path(call) || std::ranges::count(kCalls, call.number) != 0;
   };
-  return is_thread_checking_permission(thread_id) && !is_thread_resolving_path(thread_id) &&
+  return run_inspection(kInspectionTimeout,
+                        [=] { return is_thread_checking_permission(thread_id); })
+             .value_or(false) &&
+         !is_thread_resolving_path(thread_id) &&
          (find_lock_of_permission_check(thread_id) == HeldLock::kFile ||
           classify_system_call(thread_id, changes_directory).value_or(false));
 }

@@ -91,6 +91,9 @@ bool is_thread_resolving_path(uint32_t thread_id);
 // True if the thread is in a rename, and is not known to be still resolving its paths.
 bool may_hold_rename_locks(uint32_t thread_id);
 // A permission check sends the same GETATTR as stat(). False if the daemon cannot tell.
+// This has no timeout, so it needs an Inspection unless the thread waits for the GETATTR of a
+// directory. Its exec_update_lock is free then: execve() takes that lock once all other threads
+// have exited, and accesses no directory while it holds the lock.
 bool is_thread_checking_permission(uint32_t thread_id);
 enum class HeldLock { kNone, kFile, kDirectory };
 // The kernel lock under which the thread's call checks a permission on a regular file. kNone if the
