@@ -11,7 +11,7 @@ Each lead of this area has a class: a *loss* of confirmed data, a *wrong answer*
 | A queued asynchronous write confirms a later truncation's size too early | Loss, if an append then used the wrong size | Eight AIO writes, an `ftruncate` to 100 bytes, and an `O_APPEND` write whose offset the other host checked. 103,000 rounds on both backends, about half of them on 19255a7, with a write after the truncation in 28,000 | Not reproduced. By reading, the kernel drops each lookup until it has applied a truncation, so a refresh cannot succeed early |
 | A delayed lookup gives `lseek` an old size if the file returns to the cached one | Wrong answer | Another host went from 100 to 200 bytes and back, and changed the mode, beside two threads of lookups and one of `stat`. 95,000 rounds, over half of them on 19255a7 | Not reproduced. A LOOKUP now never gives a mutable file a new size |
 | After 2 s without the inode's lock, a refresh [assumes](mount-timeouts.md) that an earlier reply was applied | Wrong answer | The assumption was removed | The attempt failed. `load/other_pid_namespace_setxattr_stalls_after_remote_change` then waited 60 s and got ESTALE, instead of stalling for 2 s. Its caller holds the lock and cannot be inspected. The wrong answer needs a thread that does not run for 2 s after its reply, and was not reproduced |
-| A part of an asynchronous write [goes on](mount-timeouts.md) after waiting 5 s or 0.2 s for earlier parts | Loss, if it overtakes a part of an append | Each such timeout gave EAGAIN instead | The attempt failed. `CachedSizeTest.LargeAppendOfASingleHostKeepsItsOrder` then got EAGAIN for an io_uring append of 8 MiB on one host, and the file was left with some of its parts. No run has shown a wrong order |
+| A part of an asynchronous write [goes on](mount-timeouts.md) after waiting 5 s or 0.2 s for earlier parts | Loss, if it overtakes a part of an append | Each such timeout gave EAGAIN instead | The attempt failed. `CachedSizeTest.LargeAppendOfASingleHostKeepsItsOrder` then got EAGAIN for an io_uring append of 8 MiB on one host, and the file was left with some of its parts. The loss after 0.2 s was later [reproduced and fixed](bug-later-part-of-append-overwrites-data.md) |
 | A large AIO write gives ETXTBSY and still stores its later parts | Wrong answer | Read only; it had been reproduced before | No fix exists in the daemon, see below. The running program does not change, since each part's transaction checks that |
 | `fallocate` beside four truncations [gives ENOSPC and still sets the size](bug-fallocate-succeeds-without-reservation.md) | Wrong answer | Read only. Two changes were tried earlier | Open. It needs four overlapping truncations, and then another file that takes the space within a second. Failing instead of the fourth attempt would refuse a valid call beside any busy truncation, and a large reservation does not fit one commit |
 | [Some writers](bug-program-of-earlier-writer-is-unprotected.md) do not keep a program from starting | Wrong answer: the start succeeds instead of giving ETXTBSY | Read only | A clear error for the writer: its next change gives ETXTBSY, [now also a store](bug-resumed-store-changes-running-program.md). Refusing the start would take a lock record for every file that a build writes |
