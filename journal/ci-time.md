@@ -23,7 +23,7 @@ The measurements below were taken on Linux 7.3 at a load of 35 to 115, so their 
 | Regression scripts reserve one core, or two, instead of four. The 525 scripts took 4,325 s and 1,551 s of CPU time, which is 0.36 cores | 9.0 minutes of 32 reserved cores | About 2.9, computed |
 | clang-tidy's passes are cached under a hash of the file and all that it includes | About 20 s for each of 738 files | 0.9 s for a run on one file, from another checkout too |
 | Spin's results are cached | 197 s | 1 s |
-| The defects compile through ccache | 33 CPU-minutes | See below |
+| The defects compile through ccache | 33 CPU-minutes for all; 65 s of CPU time for five patches of one source each | 50 s for those five, which is their tests. A patch of a header saves more; not measured |
 | The release build in a new checkout, whose ccache already worked | | 11 s on 8 cores |
 | Downloads are outside the checkout | 20 s to 3 minutes | 1 s |
 | CTest gets the last durations, and starts the longest tests first | A tail of up to 90 s in each of four runs | Not measured alone |
