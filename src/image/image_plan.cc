@@ -142,7 +142,7 @@ Result<void> ImagePlan::mark_traversed_directories(const std::filesystem::path& 
   return {};
 }
 
-Result<void> ImagePlan::assign_offsets() {
+Result<uint64_t> ImagePlan::assign_directory_offsets() {
   uint64_t offset = get_image_inode_offset(inodes_.size() + 1);
   for (uint32_t number = 1; number <= get_inode_count(); ++number) {
     PlannedInode& inode = get_mutable_inode(number);
@@ -157,16 +157,40 @@ Result<void> ImagePlan::assign_offsets() {
     inode.record.size = size;
     inode.record.offset = std::exchange(offset, offset + size);
   }
+  return offset;
+}
+
+void ImagePlan::compute_metadata_checksums() {
+  for (uint32_t number = 1; number <= get_inode_count(); ++number) {
+    ImageInodeRecord& record = get_mutable_inode(number).record;
+    record.checksum = compute_image_record_checksum(record, number);
+  }
+  header_.inode_count = get_inode_count();
+  header_.checksum = compute_image_record_checksum(header_, 0);
+}
+
+Result<void> ImagePlan::assign_offsets() {
+  uint64_t offset = TRY(assign_directory_offsets());
   header_.data_offset = offset;
   for (uint32_t number = 1; number <= get_inode_count(); ++number) {
     ImageInodeRecord& record = get_mutable_inode(number).record;
     if (!S_ISDIR(record.mode)) record.offset = std::exchange(offset, offset + record.size);
     if (offset > INT64_MAX) return make_error(EFBIG, "the base image exceeds {} bytes", INT64_MAX);
-    record.checksum = compute_image_record_checksum(record, number);
   }
-  header_.inode_count = get_inode_count();
   header_.size = offset;
-  header_.checksum = compute_image_record_checksum(header_, 0);
+  compute_metadata_checksums();
+  return {};
+}
+
+Result<void> ImagePlan::assign_metadata_offsets(uint64_t data_offset, uint64_t data_end) {
+  const uint64_t metadata_size = TRY(assign_directory_offsets());
+  if (metadata_size > data_offset) {
+    return make_error(EFBIG, "the image has {} bytes of metadata, but at most {} are supported",
+                      metadata_size, data_offset);
+  }
+  header_.data_offset = data_offset;
+  header_.size = data_end;
+  compute_metadata_checksums();
   return {};
 }
 

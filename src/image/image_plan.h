@@ -40,7 +40,8 @@ struct PlannedInode {
 // Add the inodes, then seal subtrees, then call assign_offsets().
 class ImagePlan {
  public:
-  // Of `root` and of the record in add_inode(), only the mode, owner, size, device and time count.
+  // Of `root` and of the record in add_inode(), only the mode, owner, size, offset, device and time
+  // count.
   explicit ImagePlan(const ImageInodeRecord& root, std::filesystem::path source_directory = {});
 
   // The caller ensures that `parent` is a directory that lacks `name`. Returns the inode number.
@@ -52,6 +53,12 @@ class ImagePlan {
   Result<void> mark_traversed_directories(const std::filesystem::path& path);
   bool has_traversed_directory() const { return has_traversed_directory_; }
   Result<void> assign_offsets();
+  // In place of assign_offsets(), if the data were written first, from `data_offset` to `data_end`.
+  // Each inode other than a directory must have the offset of its content.
+  Result<void> assign_metadata_offsets(uint64_t data_offset, uint64_t data_end);
+  void set_content_offset(uint32_t inode, uint64_t offset) {
+    get_mutable_inode(inode).record.offset = offset;
+  }
   // Extends the image by the checksums of its data. Call it once, after assign_offsets().
   void add_data_checksums();
 
@@ -69,6 +76,9 @@ class ImagePlan {
 
  private:
   PlannedInode& get_mutable_inode(uint32_t inode) { return inodes_[inode - 1]; }
+  // Returns the end of the directories.
+  Result<uint64_t> assign_directory_offsets();
+  void compute_metadata_checksums();
 
   std::filesystem::path source_directory_;
   std::vector<PlannedInode> inodes_;

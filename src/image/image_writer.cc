@@ -111,7 +111,33 @@ Result<void> write_bytes(Pool& pool, PoolOffset offset, std::span<const std::byt
   return {};
 }
 
+// Writes `areas`, and then the header.
+Result<void> write_areas(const ImagePlan& plan, std::initializer_list<WriteTask::Area> areas,
+                         const ImageSink& sink, size_t thread_count) {
+  std::vector<WriteTask> tasks;
+  for (const WriteTask::Area area : areas) add_tasks(plan, area, tasks);
+  TRY(run_parallel_tasks(tasks.size(), thread_count, [&](size_t index) -> Result<void> {
+    const WriteTask& task = tasks[index];
+    const auto storage = std::make_unique_for_overwrite<std::byte[]>(task.end - task.begin);
+    const std::span buffer(storage.get(), task.end - task.begin);
+    TRY(encode_task(plan, task, buffer));
+    TRY(sink(task.begin, buffer));
+    const ImageHeader& header = plan.get_header();
+    if (task.area != WriteTask::Area::kData || header.data_checksum_offset == 0) return {};
+    const uint64_t first_block = (task.begin - header.data_offset) / kBlockSize;
+    const std::vector<uint32_t> checksums = compute_image_data_checksums(buffer, first_block);
+    return sink(header.data_checksum_offset + first_block * sizeof(uint32_t),
+                std::as_bytes(std::span(checksums)));
+  }));
+  return sink(0, std::as_bytes(std::span(&plan.get_header(), 1)));
+}
+
 }  // namespace
+
+Result<void> write_image_metadata(const ImagePlan& plan, const ImageSink& sink) {
+  using enum WriteTask::Area;
+  return write_areas(plan, {kInodeTable, kDirectories}, sink, 1);
+}
 
 Result<void> write_image(const ImagePlan& plan, Pool& pool, Region region,
                          const ImageWriteOptions& options) {
@@ -124,24 +150,8 @@ Result<void> write_image(const ImagePlan& plan, Pool& pool, Region region,
     if (options.report_progress) options.report_progress(bytes.size());
     return {};
   };
-  std::vector<WriteTask> tasks;
-  add_tasks(plan, WriteTask::Area::kInodeTable, tasks);
-  add_tasks(plan, WriteTask::Area::kDirectories, tasks);
-  add_tasks(plan, WriteTask::Area::kData, tasks);
-  TRY(run_parallel_tasks(tasks.size(), options.thread_count, [&](size_t index) -> Result<void> {
-    const WriteTask& task = tasks[index];
-    const auto storage = std::make_unique_for_overwrite<std::byte[]>(task.end - task.begin);
-    const std::span buffer(storage.get(), task.end - task.begin);
-    TRY(encode_task(plan, task, buffer));
-    TRY(write_range(task.begin, buffer));
-    const ImageHeader& header = plan.get_header();
-    if (task.area != WriteTask::Area::kData || header.data_checksum_offset == 0) return {};
-    const uint64_t first_block = (task.begin - header.data_offset) / kBlockSize;
-    const std::vector<uint32_t> checksums = compute_image_data_checksums(buffer, first_block);
-    return write_range(header.data_checksum_offset + first_block * sizeof(uint32_t),
-                       std::as_bytes(std::span(checksums)));
-  }));
-  return write_range(0, std::as_bytes(std::span(&plan.get_header(), 1)));
+  using enum WriteTask::Area;
+  return write_areas(plan, {kInodeTable, kDirectories, kData}, write_range, options.thread_count);
 }
 
 }  // namespace poolfs

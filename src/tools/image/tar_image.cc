@@ -1,0 +1,125 @@
+#include "tools/image/tar_image.h"
+
+#include <archive.h>
+#include <archive_entry.h>
+#include <unistd.h>
+
+#include "common/timestamp.h"
+#include "image/archive_tree.h"
+
+namespace poolfs {
+namespace {
+
+constexpr size_t kReadSize = 256 << 10;
+
+tl::unexpected<Error> make_archive_error(archive* reader) {
+  const char* cause = archive_error_string(reader);
+  return make_error(EBADMSG, "the tar stream is truncated or damaged: {}",
+                    cause != nullptr ? cause : "unknown cause");
+}
+
+std::string_view view_text(const char* text) { return text != nullptr ? text : ""; }
+
+// Returns null at the end-of-archive marker.
+Result<archive_entry*> read_header(archive* reader) {
+  archive_entry* header = nullptr;
+  const int status = archive_read_next_header(reader, &header);
+  if (status == ARCHIVE_EOF) {
+    // libarchive returns the same status if the stream ends in place of a header.
+    if (archive_filter_bytes(reader, 0) > archive_read_header_position(reader)) return nullptr;
+    return make_error(EBADMSG, "the tar stream is truncated: it has no end-of-archive marker");
+  }
+  // EILSEQ reports a name that is not in the locale's character set, whose bytes are kept.
+  if (status == ARCHIVE_OK || (status == ARCHIVE_WARN && archive_errno(reader) == EILSEQ))
+    return header;
+  return make_archive_error(reader);
+}
+
+Result<void> read_content(archive* reader, std::span<std::byte> output) {
+  while (!output.empty()) {
+    const la_ssize_t size = archive_read_data(reader, output.data(), output.size());
+    if (size < 0) return make_archive_error(reader);
+    if (size == 0) break;
+    output = output.subspan(static_cast<size_t>(size));
+  }
+  // libarchive may omit the hole at the end of a sparse file.
+  std::ranges::fill(output, std::byte{});
+  return {};
+}
+
+Result<ImageInodeRecord> decode_attributes(archive_entry* header) {
+  const int64_t uid = archive_entry_uid(header);
+  const int64_t gid = archive_entry_gid(header);
+  if (std::min(uid, gid) < 0 || std::max(uid, gid) >= UINT32_MAX)
+    return make_error(EOVERFLOW, "user {} or group {} is out of range", uid, gid);
+  const uint32_t mode = archive_entry_mode(header) & (S_IFMT | ALLPERMS);
+  return ImageInodeRecord{
+      .mode = mode,
+      .uid = static_cast<uint32_t>(uid),
+      .gid = static_cast<uint32_t>(gid),
+      .device = S_ISCHR(mode) || S_ISBLK(mode) ? archive_entry_rdev(header) : 0,
+      .modify_time = make_timestamp(archive_entry_mtime(header), archive_entry_mtime_nsec(header))};
+}
+
+Result<void> add_entry(archive* reader, archive_entry* header, std::string_view path,
+                       ArchiveTree& tree, ImageStream& stream) {
+  if (const char* target = archive_entry_hardlink(header)) return tree.add_hard_link(path, target);
+  ImageInodeRecord record = TRY(decode_attributes(header));
+  if (S_ISLNK(record.mode)) {
+    const std::string_view target = view_text(archive_entry_symlink(header));
+    if (target.empty() || target.size() > kMaxSymlinkLength) {
+      return make_error(EINVAL, "the link target has {} bytes, but must have 1 to {}",
+                        target.size(), kMaxSymlinkLength);
+    }
+    record.size = target.size();
+    record.offset = TRY(stream.append_link_target(target));
+  } else {
+    record.size = S_ISREG(record.mode) ? static_cast<uint64_t>(archive_entry_size(header)) : 0;
+    record.offset =
+        TRY(stream.append_content(record.size, [reader](uint64_t, std::span<std::byte> output) {
+          return read_content(reader, output);
+        }));
+  }
+  return tree.add_inode(path, record);
+}
+
+// Reads the padding after the end-of-archive marker, so that the writer of a pipe gets no EPIPE.
+Result<void> discard_remaining_input(int descriptor) {
+  std::vector<std::byte> buffer(kReadSize);
+  while (true) {
+    const ssize_t size = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()));
+    if (size < 0) return make_system_error("cannot read the tar stream");
+    if (size == 0) return {};
+  }
+}
+
+Result<ImagePlan> read_entries(int descriptor, ImageStream& stream) {
+  const std::unique_ptr<archive, int (*)(archive*)> owner(archive_read_new(), archive_read_free);
+  archive* reader = owner.get();
+  // The other filters of libarchive run external programs.
+  for (const auto add_support :
+       {archive_read_support_format_tar, archive_read_support_filter_gzip,
+        archive_read_support_filter_bzip2, archive_read_support_filter_xz,
+        archive_read_support_filter_zstd, archive_read_support_filter_lz4}) {
+    if (add_support(reader) != ARCHIVE_OK) return make_archive_error(reader);
+  }
+  if (archive_read_open_fd(reader, descriptor, kReadSize) != ARCHIVE_OK)
+    return make_archive_error(reader);
+  ArchiveTree tree;
+  while (archive_entry* header = TRY(read_header(reader))) {
+    const std::string_view path = view_text(archive_entry_pathname(header));
+    if (const Result<void> result = add_entry(reader, header, path, tree, stream); !result)
+      return add_error_context(path, result.error());
+  }
+  TRY(discard_remaining_input(descriptor));
+  return tree.make_plan();
+}
+
+}  // namespace
+
+Result<ImageHeader> stream_tar_image(int descriptor, const ImageSink& sink) {
+  ImageStream stream(sink);
+  return stream.write_metadata(TRY(read_entries(descriptor, stream)));
+}
+
+}  // namespace poolfs
