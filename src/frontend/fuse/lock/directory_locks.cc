@@ -145,8 +145,11 @@ void DirectoryLocks::remove_handle(uint64_t node_id, const PrepareWait& prepare_
   // need. Nor may it wait for the LoopbackClient, whose request can be queued behind its io_uring
   // entry. The polling thread releases such a directory.
   std::unique_lock lock(directory->mutex, std::try_to_lock);
-  while (!lock && !directory->is_waiting_for_kernel && !is_stopped_or_aborted(prepare_wait()))
-    std::ignore = lock.try_lock_for(std::chrono::milliseconds(1));
+  while (!lock && !directory->is_waiting_for_kernel && !is_stopped_or_aborted(prepare_wait())) {
+    // ThreadSanitizer of GCC 12 does not intercept a timed lock on the steady clock.
+    std::ignore =
+        lock.try_lock_until(std::chrono::system_clock::now() + std::chrono::milliseconds(1));
+  }
   if (!lock || (directory->has_pool_lock && file_cache_.has_mappings()))
     return wake_polling_thread();
   release_if_unused(*directory);
