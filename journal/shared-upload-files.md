@@ -59,3 +59,13 @@ With a memory server, 1,575 of 1,658 and 1,412 of 1,661 remain.
 **What stays.** Bytes that turn out not to stay still displace entries while they are in the pool:
 those of an interrupted upload, of a wrong digest, and of different bodies for one name. The server
 cannot know that in advance. All uploads together still take at most half of a tree.
+
+**Found by independent testing.** Each has a script in `tests/regressions/cache/`, or a test in `tests/library/cache_tree/`.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| `prune --created-on` kept an entry of that host | The shared file had the origin of a stalled upload on another host, whose first bytes were equal | The publication stores its own origin |
+| An upload above the free space emptied a tree without a budget, through `prune --watch` | The space check counted the old object of that name as already stored | Only a racing upload's file counts. A repeated upload of equal bytes needs the free space again, as in version 1.2 |
+| A `Range` of a mutable file ended early when its name was replaced | Any new version failed a range, and an unlink makes one | A new link count with an equal time is accepted |
+| A signed artifact missed while it was being replaced, at a round trip of 300 ms | The signature was a second read, by which the file had been freed | `read_file()` opens a file that has extended attributes. Repeating the lookup was rejected, since it can fail for ever |
+| `cache create --pool` ignored a set-group-ID parent | It always set the process's group | It keeps an inherited group |

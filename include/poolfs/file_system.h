@@ -178,8 +178,8 @@ class FileSystem {
   // Finds the regular file at `path`, from the root, and reads the start of its content, at one
   // instant. Counts as a read. `buffer` has at most kMaxWholeFileSize bytes. Fails with EXDEV if
   // `requires_cache_tree` and the file's directory is in none, with ELOOP for a symbolic link, and
-  // with EISDIR or ENXIO for another type. If the file exceeds `buffer`, the same step opens it
-  // into `opened_file`.
+  // with EISDIR or ENXIO for another type. If the file exceeds `buffer` or has extended
+  // attributes, the same step opens it into `opened_file`.
   Result<FileContent> read_file(const Caller& caller, std::string_view path,
                                 std::span<std::byte> buffer, bool requires_cache_tree = false,
                                 std::optional<File>* opened_file = nullptr);

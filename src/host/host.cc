@@ -147,7 +147,11 @@ Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
           connection.get_pool_context().pool->get_location(), hosts.size(),
           damaged_count == 0 ? "" : fmt::format(" or damaged ({})", damaged_count));
     }
-    auto host = claim(connection, *index, hosts[static_cast<uint32_t>(*index)].record_word, "");
+    const HostWords& words = hosts[static_cast<uint32_t>(*index)];
+    auto host = claim(connection, *index, words.record_word, "");
+    // Like any recovery, this makes the evictor count what the dead host has not reported.
+    if (host && *host && words.get_record().state == HostState::kDead)
+      (*host)->monitor_connection_.add_count(Counter::kRecoveredHosts);
     if (host ? *host != nullptr : host.error().code != EUCLEAN) return host;
     if (!host) is_damaged[static_cast<uint32_t>(*index)] = true;
   }

@@ -103,7 +103,9 @@ Result<InodeNumber> make_pool_directories(FileSystem& file_system, std::string_v
   for (auto name = take_name(path); !name.empty(); name = take_name(path)) {
     auto child = file_system.make_directory({}, directory, name, ACCESSPERMS & ~mask);
     if (child) {
-      TRY(file_system.set_attributes({}, child->inode, {.uid = geteuid(), .gid = getegid()}));
+      const bool inherits_group = (child->mode & S_ISGID) != 0;
+      TRY(file_system.set_attributes(
+          {}, child->inode, {.uid = geteuid(), .gid = inherits_group ? child->gid : getegid()}));
     } else if (child.error().code == EEXIST) {
       child = file_system.lookup({}, directory, name);
     }

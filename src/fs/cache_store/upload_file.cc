@@ -102,13 +102,13 @@ Result<File> UploadFile::open_or_announce_file(std::span<const std::byte> next_d
 
 Result<uint64_t> UploadFile::load_stored_size() {
   if (file_) {
+    if (file_->get_initial_attributes().is_immutable) return 0;
     const InodeNumber inode = file_->get_initial_attributes().inode;
     return TRY(access_.file_system.get_attributes(access_.caller, inode)).size;
   }
   if (!should_share()) return 0;
   File root = TRY(access_.file_system.open(access_.caller, kRootInode, O_PATH));
-  std::optional<File> file = TRY(open_announced_file(root, compute_key({})));
-  if (!file) file = TRY(open_published_file());
+  const std::optional<File> file = TRY(open_announced_file(root, compute_key({})));
   return file ? file->get_initial_attributes().size : 0;
 }
 

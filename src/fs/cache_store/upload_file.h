@@ -30,7 +30,8 @@ class UploadFile {
   bool is_open() const { return file_.has_value(); }
   bool has_signature() const { return !signature_.empty(); }
   uint64_t get_size() const { return size_; }
-  // Returns the number of bytes of the object that may be in the pool already.
+  // Returns the number of bytes of the object that a racing upload may have stored already.
+  // An earlier object of that name does not count, since its bytes probably differ.
   Result<uint64_t> load_stored_size();
 
   Result<void> append_data(std::span<const std::byte> data, bool is_last);

@@ -214,13 +214,16 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
                       kMaxWholeFileSize);
   }
   std::unique_ptr<OpenFile> file;
+  bool should_open = false;  // A failed attempt may have created `file` for another inode.
   bool is_use_pending = false;
   const auto read_content = [&](Context& context) -> Result<FileContent> {
     const Inode inode = TRY(find_regular_file(
         context, path, requires_cache_tree,
         buffer.empty() ? DependentReadScope::kMetadata : DependentReadScope::kContent));
     TRY(check_permission(caller, inode, R_OK));
-    if (opened_file != nullptr && inode.record.size > buffer.size()) {
+    should_open = opened_file != nullptr && (inode.record.size > buffer.size() ||
+                                             inode.record.has_flag(kHasExtendedAttributes));
+    if (should_open) {
       if (!file) file = std::make_unique<OpenFile>(*volume_, O_RDONLY);
       file->attributes = TRY(get_lookup_attributes(context, inode));
       TRY(file->protect_inode(context, inode));
@@ -237,9 +240,7 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
     return FileContent{TRY(make_lookup_attributes(context, inode, times)), read_size};
   };
   const FileContent content = TRY(volume_->run(caller, Access::kRead, read_content));
-  // A failed attempt may have created `file` for a larger file, so test the size that the last
-  // attempt found.
-  if (file && content.attributes.size > buffer.size()) {
+  if (should_open) {
     *opened_file = File(std::move(file));
   } else if (is_use_pending) {
     // No hazard slot keeps the file from being evicted while its use is pending.

@@ -74,15 +74,22 @@ auto compute_entry_permissions(const Context& context, const Inode& directory) {
                                       S_IFREG | (directory.record.mode & DEFFILEMODE));
 }
 
+Origin make_origin(Context& context) {
+  return {context.get_time(), context.caller.uid, context.host.get_id()};
+}
+
 // Storing the inode writes its table slot, so a reclaimer that has loaded it as an orphan
 // conflicts.
 Result<InodeNumber> publish_open_file(Context& context, OpenFile& file, Inode& directory,
                                       std::string_view name, PublishCondition condition,
-                                      bool inherits_permissions = false) {
+                                      bool is_upload = false) {
   Target target = TRY(find_target(context, directory, name, condition));
   Inode inode = TRY(load_open_file(context, file));
-  if (inherits_permissions)
+  if (is_upload) {
     std::tie(inode.record.mode, inode.record.gid) = compute_entry_permissions(context, directory);
+    // Another host may have created a shared file, for other content.
+    inode.record.origin = make_origin(context);
+  }
   TRY(add_first_link(context, inode));
   TRY(store_last_use(context, inode));
   mark_published_file(inode, directory);
@@ -181,7 +188,7 @@ Result<InodeNumber> File::publish_entry(const Caller& caller, InodeNumber start,
   const auto publish = [&](Context& context, const PathDirectories&, Inode& directory,
                            std::string_view name) {
     return publish_open_file(context, *state_, directory, name, condition,
-                             /*inherits_permissions=*/true);
+                             /*is_upload=*/true);
   };
   return publish_at_path(state_->volume, caller, start, path, publish);
 }
@@ -195,7 +202,7 @@ Result<bool> publish_shared_file(OpenFile& file, const Caller& caller, std::stri
     if (!inode.record.is_unnamed())
       return renew_published_file(context, inode, directory, name, condition);
     return publish_open_file(context, file, directory, name, condition,
-                             /*inherits_permissions=*/true);
+                             /*is_upload=*/true);
   };
   return TRY(publish_at_path(file.volume, caller, kRootInode, path, publish)) != kNoInode;
 }

@@ -4,6 +4,7 @@
 #include "bench/library/observed_pool.h"
 #include "fs/eviction/write_throttle.h"
 #include "fs/usage/pressure.h"
+#include "library/concurrency.h"
 #include "support/commands.h"
 #include "support/library_fixture.h"
 #include "support/skewed_environment.h"
@@ -471,6 +472,19 @@ TEST_P(EvictionTest, RecountFindsTheFilesOfAHostThatNeverReports) {
   EXPECT_EQ(count_names("cache"), 256 + 1);
   EXPECT_EQ(get_status().size, 2 * kMiB);
   EXPECT_EQ(get_status().file_count, 256 + 1);
+}
+
+TEST_P(EvictionTest, HostThatTakesTheRecordOfADeadOneCountsTheTree) {
+  create_tree("cache", 8 * kMiB);
+  HostProcess process(*pool_, [](const TestHost&, auto& progress) { wait_for_kill(progress); });
+  ASSERT_TRUE(wait_until([&] { return first_->run_maintenance() && process.get_progress() > 0; }));
+  publish_entries(second_, "cache", 16);  // It never reports them, like the dead host.
+  process.kill_process();
+  const TestHost successor(
+      REQUIRE(FileSystem::join(pool_->open(), {.has_maintenance_thread = false})));
+  ASSERT_EQ(successor->get_host_index(), process.get_host_index());
+  REQUIRE(successor->run_maintenance());
+  EXPECT_EQ(REQUIRE(successor->get_cache_trees({})).at(0).size, 16 * kEntrySize);
 }
 
 // Unreported removals make `host` count the tree. `write` runs before each batch of that in turn.

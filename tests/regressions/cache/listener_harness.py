@@ -232,3 +232,45 @@ def run_test(test):
 def get_tree_size(cluster):
     """Returns the size in bytes that `poolfs status` reports for the only cache tree."""
     return cluster.get_status()["cache_trees"][0]["size"]
+
+
+def start_gateway(cluster, *options, port=None, user=None, pool=None, host_name=None):
+    name, port = f"{cluster.directory}/gateway{len(cluster.hosts)}", port or find_free_port()
+    prefix = (
+        ["unshare", "--uts", "sh", "-c", 'hostname "$0" && exec "$@"', host_name]
+        if host_name
+        else []
+    )
+    with open(f"{name}.log", "ab") as log:
+        process = subprocess.Popen(
+            [
+                *prefix,
+                cluster.binary,
+                "gateway",
+                pool or cluster.pool,
+                "--http-listen",
+                f"127.0.0.1:{port}",
+                *options,
+            ],
+            stdout=log,
+            stderr=log,
+            user=user,
+            group=user,
+            extra_groups=None if user is None else [],
+        )
+    host = Host(name, port, process)
+    cluster.hosts.append(host)
+    wait_until(lambda: is_listening(port) or process.poll() is not None, 20)
+    if process.poll() is not None or host.send_request("GET", "/readyz")[0] != 200:
+        raise SetupError(f"the gateway is not ready: {open(f'{name}.log').read()}")
+    return host
+
+
+def begin_upload(host, path, size, first_part):
+    """Returns a connection that has sent the headers of a PUT of `size` bytes, and `first_part`."""
+    connection = http.client.HTTPConnection("127.0.0.1", host.port, timeout=60)
+    connection.putrequest("PUT", path)
+    connection.putheader("Content-Length", str(size))
+    connection.endheaders()
+    connection.send(first_part)
+    return connection
