@@ -32,7 +32,13 @@ def make_frame(frame_type, body):
     return struct.pack("<IB", len(body), frame_type) + body
 
 
-def serve_refusals(port, cause):
+def read_banner(port):
+    """Returns the magic number and the protocol version from the challenge of a real server."""
+    with socket.create_connection(("127.0.0.1", port), timeout=20) as connection:
+        return connection.makefile("rb").read(21)[5:]
+
+
+def serve_refusals(port, banner, cause):
     """Serves until 2 s after the first refusal, and returns the number of refusals."""
     refusal_count, deadline = 0, time.monotonic() + 20
     with socket.create_server(("127.0.0.1", port)) as listener:
@@ -41,11 +47,7 @@ def serve_refusals(port, cause):
             try:
                 with listener.accept()[0] as connection:
                     connection.settimeout(5)
-                    connection.sendall(
-                        make_frame(
-                            CHALLENGE_TYPE, b"poolfsms" + struct.pack("<Q", 4) + os.urandom(32)
-                        )
-                    )
+                    connection.sendall(make_frame(CHALLENGE_TYPE, banner + os.urandom(32)))
                     if connection.recv(4096):
                         connection.sendall(make_frame(REFUSAL_TYPE, bytes([cause])))
                         refusal_count += 1
@@ -63,10 +65,11 @@ def test(binary, is_control):
         cluster.start_server(*token_options)
         host = cluster.start_host(*token_options)
         write_file(f"{host.path}/file")
+        banner = read_banner(cluster.server_port)
         cluster.server.terminate()
         cluster.server.wait(20)
         cause = WRONG_TOKEN_CAUSE if is_control else POOL_OVERWRITTEN_CAUSE
-        if not run_as_user(65534, lambda: serve_refusals(cluster.server_port, cause)):
+        if not run_as_user(65534, lambda: serve_refusals(cluster.server_port, banner, cause)):
             raise SetupError("the mount has not connected to the mock")
         cluster.start_server(*token_options)
         if read_file(f"{cluster.start_host(*token_options).path}/file") != b"content":
