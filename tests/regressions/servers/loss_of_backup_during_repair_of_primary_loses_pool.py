@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """The loss of the backup's machine during `fsck --repair` must not lose undamaged files (P6).
 
-One bit of one file's data is flipped in the primary. During the catch-up that the repair starts,
-the former backup is killed, and it starts again without its file, as after a reboot.
+One bit of one file's data is flipped in the primary. While the repair waits for the backup's page,
+the backup is killed, and it starts again without its file, as after a reboot.
 Expected: another file is readable, at least after `promote --force`.
 --control loses the backup after the same damage, without a repair.
 """
@@ -10,7 +10,7 @@ import mmap
 import os
 import signal
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from servers_harness import read_file, run_test, write_file
 
 # A catch-up compares 16 MiB in each round trip, so it takes at least 3.2 s.
 POOL_SIZE = "256M"
@@ -38,8 +38,9 @@ def flip_bit(path, content):
         memory[offset] ^= 1
 
 
-def count_catch_ups(network, nodes="ab"):
-    return sum(network.read_log(node, 1000).count("is now joining") for node in nodes)
+def has_content(path, content):
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        return memory.find(content) >= 0
 
 
 def test(network, is_control):
@@ -53,16 +54,14 @@ def test(network, is_control):
 
     if not is_control:
         network.delay_packets("b", BACKUP_DELAY)
-        previous_count = count_catch_ups(network)
-        repair = network.start_process("operator", "fsck", "--repair", url, log_name="repair")
-        wait_until(
-            lambda: count_catch_ups(network) > previous_count or repair.poll() is not None, 90
-        )
-        repair.kill()
+        network.block_pages("b", "a")
+        network.start_repair(url).kill()
+        assert not has_content(network.get_pool_path("a"), files["a"]), "the repair has ended"
     network.stop_server("b", signal.SIGKILL)
     os.unlink(network.get_pool_path("b"))
     if not is_control:
         network.run_in_router("ip", "rule", "delete", "table", "100")  # Ends the delay.
+        network.set_blocked_pairs([])
     network.start_peer_server("b", "a", "c", *SERVER_OPTIONS)
 
     if not network.wait_for_redundancy(url, 5):

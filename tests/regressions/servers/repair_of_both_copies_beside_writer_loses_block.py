@@ -2,23 +2,21 @@
 """`fsck --repair` must restore each page that is intact in one copy, also beside a writer.
 
 In the primary, one bit is flipped in each page of the block checksums, so that the placement of new
-blocks does not matter. In the backup, one bit of file data is flipped. During the catch-up that the
-repair starts, a host writes a new file. Expected: all files are readable.
+blocks does not matter. In the backup, one bit of file data is flipped. While the repair waits for
+the backup's pages, a host writes a new file. Expected: all files are readable.
 --control writes after the repair.
 """
+import concurrent.futures
 import contextlib
 import mmap
 import os
-import signal
 import struct
 
 from servers_harness import read_file, run_test, wait_until, write_file
 
 BLOCK_SIZE = 4096
 FILE_SIZE = 256 << 10
-# A catch-up compares 16 MiB in each round trip, so it takes at least 2.4 s.
 POOL_SIZE = "64M"
-BACKUP_DELAY = 0.6
 # The catch-up after a false timeout would repair the damage by itself.
 SERVER_OPTIONS = ("--failover-timeout", "30s")
 
@@ -42,8 +40,15 @@ def flip_bit(path, content):
         memory[offset] ^= 1
 
 
-def count_catch_ups(network, nodes="ab"):
-    return sum(network.read_log(node, 1000).count("is now joining") for node in nodes)
+def has_sent_file_data(network):
+    """True once a large packet of the host has passed the rule that count_file_data() adds."""
+    rules = network.run_in_router("nft", "list", "chain", "ip", "faults", "forward")
+    return "counter packets 0 " not in rules
+
+
+def count_file_data(network):
+    rule = f"ip saddr {network.get_address('host')} meta length > 1200 counter"
+    network.run_in_router("nft", "add", "rule", "ip", "faults", "forward", rule)
 
 
 def fill_half_of_pool(root):
@@ -85,29 +90,25 @@ def test(network, is_control):
     root = network.mount_pool("host", url)
     other_content = os.urandom(BLOCK_SIZE)
     write_file(root + "/other", other_content)
+    descriptor = os.open(root + "/new", os.O_WRONLY | os.O_CREAT)
     damage_block_checksums(network.get_pool_path("a"), files)
     flip_bit(network.get_pool_path("b"), other_content)
 
-    network.delay_packets("b", BACKUP_DELAY)
-    counts = {node: count_catch_ups(network, node) for node in "ab"}
-
-    def list_joining_servers():
-        nodes = (node for node in "ab" if count_catch_ups(network, node) > counts[node])
-        return [network.servers[node] for node in nodes]
-
-    repair = network.start_process("operator", "fsck", "--repair", url, log_name="repair")
-    wait_until(lambda: list_joining_servers() or repair.poll() is not None, 90)
-    # The pause keeps the catch-up from ending before the write on a slow machine.
-    paused_servers = [] if is_control else list_joining_servers()[:1]
-    for server in paused_servers:
-        server.send_signal(signal.SIGSTOP)
-    network.run_in_router("ip", "rule", "delete", "table", "100")  # Ends the delay.
-    if is_control:
-        repair.wait()
     files["new"] = os.urandom(4 * FILE_SIZE)
-    write_file(root + "/new", files["new"])
-    for server in paused_servers:
-        server.send_signal(signal.SIGCONT)
+    network.block_pages("b", "a")
+    repair = network.start_repair(url)
+    count_file_data(network)
+    if is_control:
+        network.set_blocked_pairs([])
+        repair.wait()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        write = executor.submit(os.write, descriptor, files["new"])
+        # The timeout is for a host that must allocate first, whose reply waits for the backup.
+        if not wait_until(lambda: write.done() or has_sent_file_data(network), 10):
+            print("the host has sent no file data before the end of the repair")
+        network.set_blocked_pairs([])
+        assert write.result() == len(files["new"])
+    os.close(descriptor)
     repair.wait()
     print(network.read_log("repair", 20) + network.read_log("a"))
     network.unmount_pool("host")
