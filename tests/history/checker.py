@@ -581,10 +581,28 @@ def check_results(calls, events, config):
             "private_copy",
         )
 
+    def is_unjustified_fsck_failure(event):
+        """A command fails with one line if a server is not running when it starts, unless the pool
+        is replicated.
+        """
+        if event.get("fault") != "fsck" or not event["result"] or event["result"][0] in (0, 3):
+            return False
+        status, output = event["result"]
+        return not (
+            status == 1
+            and config["pool"] != "replicated"
+            and output.endswith(": cannot connect to the memory server: Connection refused\n")
+            and output.count("\n") == 1
+            and any(
+                fault["fault"] in ("server_kill", "server_term")
+                and fault["start"] <= event["end"]
+                and fault["end"] >= event["start"]
+                for fault in faults
+            )
+        )
+
     for event in events:
-        if "problem" in event or (
-            event.get("fault") == "fsck" and event["result"] and event["result"][0] not in (0, 3)
-        ):
+        if "problem" in event or is_unjustified_fsck_failure(event):
             yield "recorder event", str(event)
         if event.get("result") == "truncated export" and not any(
             fault["fault"].startswith("server")

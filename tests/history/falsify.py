@@ -371,11 +371,32 @@ def find_violation_kinds(record, target, replacements):
     }
 
 
+def check_fsck_exemption(record):
+    """Only a refused connection during the restart of an unreplicated server is accepted."""
+    refusal = "poolfs: tcp://server: cannot connect to the memory server: Connection refused\n"
+    for pool, fault, fault_end, output, is_accepted in (
+        ("tcp", "server_kill", 3, refusal, True),
+        ("tcp", "server_kill", 1, refusal, False),
+        ("tcp", "server_pause", 3, refusal, False),
+        ("tcp", "server_kill", 3, "record 1 is leaked\n" + refusal, False),
+        ("replicated", "server_kill", 3, refusal, False),
+    ):
+        events = [
+            {"fault": fault, "index": 0, "start": 0, "end": fault_end, "result": None},
+            {"fault": "fsck", "index": 1, "start": 2, "end": 2.5, "result": [1, output]},
+            {"is_complete": True},
+        ]
+        violations = list(checker.check_results([], events, {**record.config, "pool": pool}))
+        if bool(violations) == is_accepted:
+            sys.exit(f"pool {pool} with the events {events} has the violations {violations}")
+
+
 if __name__ == "__main__":
     record, trial_count = Record(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else 10
     violations = list(checker.check_history(record.calls, record.events, record.config))
     if violations:
         sys.exit(f"the unaltered record has {len(violations)} violations: {violations[0]}")
+    check_fsck_exemption(record)
     failure_count = 0
     for alteration in ALTERATIONS:
         results = [
