@@ -17,6 +17,9 @@ constexpr int kBacklogThreshold = 3;
 constexpr uint64_t kBacklogSampleInterval = 8;
 constexpr std::chrono::seconds kStandbyTimeout{10};
 constexpr int kMaxRemoteReaderCount = 16;
+// The program that a reply wakes can preempt the replying thread, and a new thread runs before that
+// one. So no thread is created while this many are replying, or each request would create one.
+constexpr int kMaxReplyingThreadCount = 4;
 // Beside io_uring, each FORGET would make its sender wake a thread on another CPU. While the
 // thread sleeps instead, the kernel collects them into one request.
 constexpr std::chrono::milliseconds kForgetBatchTime{2};
@@ -28,8 +31,12 @@ bool has_reply(uint32_t opcode) {
          opcode != FUSE_NOTIFY_REPLY;
 }
 
+// The reply to an asynchronous transfer also completes it, which can wait for the lock of a page.
+bool can_reply_block(uint32_t opcode) { return opcode == FUSE_READ || opcode == FUSE_WRITE; }
+
 // A thread is a reader while it waits for a request. Invariant: while a request blocks, some thread
-// is a reader, or is running a request that cannot block, or has been asked to become a reader.
+// is a reader, or is running a request or sending a reply that cannot block, or has been asked to
+// become a reader.
 //
 // The kernel wakes a sleeping reader for each request, even if a polling one takes it, so surplus
 // threads stand by away from the device. A remote host's requests all block, so it does not poll.
@@ -74,6 +81,7 @@ class DeviceTransport final : public Transport {
   void add_reader() {
     const std::scoped_lock lock(mutex_);
     if (is_reader_requested_) return;
+    if (standby_count_ == 0 && replying_count_ >= kMaxReplyingThreadCount) return;
     if (standby_count_ > 0) reader_needed_.notify_one();
     is_reader_requested_ = standby_count_ > 0 || add_thread();
     threads_.set_exhausted(!is_reader_requested_);
@@ -140,7 +148,10 @@ class DeviceTransport final : public Transport {
           send_reply(unique, result, nullptr);
         });
       } else if (has_reply(opcode)) {
+        const bool is_counted = !can_reply_block(opcode);
+        if (is_counted) ++replying_count_;
         send_reply(request.header.unique, reply, request.reply_buffer.data());
+        if (is_counted) --replying_count_;
       }
       if (role_ == DeviceRole::kBesideUring && !has_reply(opcode))
         std::this_thread::sleep_for(kForgetBatchTime);
@@ -161,6 +172,7 @@ class DeviceTransport final : public Transport {
   const std::function<void()> on_disconnect_;
   const bool is_remote_;
   std::atomic<int> reader_count_ = 0;
+  std::atomic<int> replying_count_ = 0;  // Each of these threads then tries to become a reader.
   std::mutex mutex_;
   std::condition_variable reader_needed_;
   int thread_count_ = 0;
