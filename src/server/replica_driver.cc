@@ -92,12 +92,26 @@ void ReplicaDriver::close_links() {
 // Ticks that a pause of this process has skipped are not made up for, so it blames no peer.
 void ReplicaDriver::run_timer(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "replica-timer");
+  using Clock = std::chrono::steady_clock;
+  const auto reported_delay = configuration_.options.timeout_tick_count * kTickPeriod / 2;
+  Clock::time_point previous_end = Clock::now();
   do {
+    const Clock::time_point start = Clock::now();
     std::vector<std::shared_ptr<PeerLink>> finished_links;
     visit_replica([&](Replica& replica) {
       replica.handle_tick();
       finished_links = take_finished_links();
     });
+    const Clock::time_point end = Clock::now();
+    // This distinguishes a failover that an overloaded machine causes from one of the network.
+    if (end - previous_end > reported_delay) {
+      report_event(
+          fmt::format("was stalled: its timer was not scheduled for {} ms, and its tick and the "
+                      "wait for its mutex took {} ms",
+                      (start - previous_end) / std::chrono::milliseconds(1),
+                      (end - start) / std::chrono::milliseconds(1)));
+    }
+    previous_end = end;
   } while (sleep_unless_stopped(kTickPeriod, stop_token));
 }
 

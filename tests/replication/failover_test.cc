@@ -40,6 +40,15 @@ class FailoverTest : public PairFixture {
   std::optional<Workload> workload_;
 };
 
+TEST_F(FailoverTest, PausedServerLogsItsStall) {
+  Machine& backup = get_partner(find_primary());
+  backup.server.send_signal(SIGSTOP);
+  std::this_thread::sleep_for(kTestFailoverTimeout);
+  workload_->wait_for_progress();
+  backup.server.send_signal(SIGCONT);
+  backup.server.wait_for_message("was stalled");
+}
+
 TEST_F(FailoverTest, KilledPrimaryOrBackupLosesNothing) {
   kill_and_restart(find_primary());
   kill_and_restart(find_primary());
