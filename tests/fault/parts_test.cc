@@ -1,7 +1,10 @@
 // Runs the parts of poolfs_fault as a run on several machines does.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include "experiment/restart_launcher.h"
+#include "support/system_calls.h"
 #include "support/test_cluster.h"
 
 namespace poolfs::fault {
@@ -47,6 +50,19 @@ TEST(PartsTest, RejectsDirectoriesThatShareNothing) {
   const ProcessResult result = run_parts(first.get_path(), second.get_path());
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_output, HasSubstr("a call missed a write that had returned"));
+}
+
+TEST(PartsTest, ServerRestartDoesNotWaitForAFileOnAPausedHost) {
+  const TestCluster cluster({.pool = "tcp"}, {.size = "256M"});
+  RestartLauncher launcher;
+  const FileDescriptor file = test::open_file(cluster.get_mount(0) / "file", O_WRONLY | O_CREAT);
+  cluster.pause_host(0);
+  cluster.kill_server();
+  auto restart = std::async(std::launch::async,
+                            [&] { launcher.run_command([&] { cluster.restart_server(); }); });
+  EXPECT_EQ(restart.wait_for(kCommandTimeout), std::future_status::ready);
+  cluster.resume_host(0);
+  restart.get();
 }
 
 }  // namespace

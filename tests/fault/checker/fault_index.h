@@ -9,11 +9,17 @@
 
 namespace poolfs::fault {
 
+// The shortest outage in which a call may time out. A host counts from the start of a wait, which
+// can precede the fault.
+inline Time get_min_timeout_outage(const Parameters& parameters) {
+  return (parameters.reconnect_timeout_seconds - Time{1}) * kSecond;
+}
+
 // The injected faults of a history, by host.
 class FaultIndex {
  public:
   explicit FaultIndex(const History& history)
-      : reconnect_timeout_(history.parameters.reconnect_timeout_seconds * kSecond) {
+      : min_timeout_outage_(get_min_timeout_outage(history.parameters)) {
     for (const Event& event : history.events) {
       if (!is_fault(event)) continue;
       faults_.push_back(&event);
@@ -41,10 +47,9 @@ class FaultIndex {
   // True if `event` ran while a server may have been unreachable for the reconnect timeout.
   bool may_time_out(const Event& event) const {
     return has_fault(event.host, event.invoke_time, event.return_time, [&](const Event& fault) {
-      // A host counts from the start of a wait, which can precede the fault.
       return fault.kind == EventKind::kPause &&
              std::min(fault.return_time, event.return_time) - fault.invoke_time >=
-                 reconnect_timeout_ - kSecond;
+                 min_timeout_outage_;
     });
   }
 
@@ -60,7 +65,7 @@ class FaultIndex {
   }
 
  private:
-  Time reconnect_timeout_;
+  Time min_timeout_outage_;
   std::vector<const Event*> faults_;
   std::map<uint16_t, std::vector<const Event*>> faults_by_host_;
 };

@@ -5,7 +5,10 @@
 #include <mutex>
 #include <thread>
 
+#include "checker/fault_index.h"
+#include "experiment/restart_launcher.h"
 #include "experiment/scenarios.h"
+#include "tools/cluster/cluster.h"
 
 namespace poolfs::fault {
 namespace {
@@ -52,11 +55,11 @@ std::string watch_memory(const Experiment& experiment) {
 
 class Injector {
  public:
-  Injector(Experiment& experiment, int index, std::mutex& restart_mutex)
+  Injector(Experiment& experiment, int index, RestartLauncher& launcher)
       : experiment_(experiment),
         cluster_(experiment.get_cluster()),
         index_(index),
-        restart_mutex_(restart_mutex),
+        launcher_(launcher),
         recorder_(experiment.open_fault_recorder()),
         random_(draw_logged_seed(experiment.get_options().history_directory, "injector", index)) {}
 
@@ -115,16 +118,18 @@ class Injector {
                                cluster_.kill_host(host);
                                wait_for_survivors();
                                sleep_up_to(std::chrono::seconds(kRandomFaultLeaseSeconds + 2));
-                               const std::scoped_lock lock(restart_mutex_);
-                               cluster_.restart_host(host);
+                               start_host(host);
                              });
   }
 
   void restart_host(int host) {
-    experiment_.record_fault(recorder_, EventKind::kKill, host, [&](const auto&) {
-      const std::scoped_lock lock(restart_mutex_);
-      cluster_.restart_host(host);
-    });
+    experiment_.record_fault(recorder_, EventKind::kKill, host,
+                             [&](const auto&) { start_host(host); });
+  }
+
+  void start_host(int host) {
+    const std::scoped_lock lock(launcher_.get_mutex());
+    launcher_.run_command([&] { cluster_.restart_host(host); });
   }
 
   // Hosts wait for the server, and no call may fail. A replica loses its file.
@@ -133,7 +138,7 @@ class Injector {
       cluster_.kill_server(member_index, replica_index);
       if (is_replicated()) cluster_.remove_pool_file(member_index, replica_index);
       sleep_up_to(1s);
-      cluster_.restart_server(member_index, replica_index);
+      launcher_.run_command([&] { cluster_.restart_server(member_index, replica_index); });
     });
   }
 
@@ -148,10 +153,35 @@ class Injector {
   }
 
   void inject_server_fault(const std::function<void()>& inject) {
-    const std::scoped_lock lock(restart_mutex_);
+    const std::scoped_lock lock(launcher_.get_mutex());
     if (is_replicated()) wait_for_redundancy(cluster_.get_pool_location());
-    experiment_.record_fault(recorder_, EventKind::kPause, kAllHosts,
-                             [&](const auto&) { inject(); });
+    std::vector<size_t> log_sizes(cluster_.get_host_count());
+    for (int host = 0; host < cluster_.get_host_count(); ++host)
+      log_sizes[host] = file_size(get_log_path(host));
+    experiment_.record_fault(recorder_, EventKind::kPause, kAllHosts, [&](const auto&) {
+      const Time start_time = recorder_.get_time();
+      inject();
+      if (recorder_.get_time() - start_time <
+          get_min_timeout_outage(load_parameters(experiment_.get_options().history_directory)))
+        return;
+      for (int host = 0; host < cluster_.get_host_count(); ++host)
+        wait_for_reconnection(host, log_sizes[host]);
+    });
+  }
+
+  std::filesystem::path get_log_path(int host) const { return cluster_.get_mount(host) += ".log"; }
+
+  // A host whose outage has timed out fails calls until its next probe, so the fault lasts as long.
+  void wait_for_reconnection(int host, size_t log_offset) const {
+    const auto has_no_outage = [&] {
+      const std::string log = read_file(get_log_path(host)).substr(log_offset);
+      const size_t outage_start = log.rfind("calls wait for the server");
+      return outage_start == std::string::npos ||
+             log.find("reconnected after", outage_start) != std::string::npos ||
+             !Daemon(cluster_.get_directory(), get_host_name(host)).is_running();
+    };
+    if (!wait_until(has_no_outage))
+      throw std::runtime_error(fmt::format("host {} did not reconnect", host));
   }
 
   bool is_replicated() const { return experiment_.get_options().replica_count > 1; }
@@ -159,7 +189,7 @@ class Injector {
   Experiment& experiment_;
   const TestCluster& cluster_;
   int index_;
-  std::mutex& restart_mutex_;  // A new mount fails while the server is down.
+  RestartLauncher& launcher_;
   Recorder recorder_;
   std::mt19937_64 random_;
 };
@@ -167,9 +197,9 @@ class Injector {
 }  // namespace
 
 void inject_random_faults(Experiment& experiment, const std::function<bool()>& should_continue) {
-  std::mutex restart_mutex;
+  RestartLauncher launcher;
   run_in_parallel(kInjectorCount, [&](int index) {
-    Injector(experiment, index, restart_mutex).inject_faults(should_continue);
+    Injector(experiment, index, launcher).inject_faults(should_continue);
   });
 }
 
@@ -184,9 +214,9 @@ Scenario make_random_faults_scenario(const ExperimentOptions& /*options*/) {
 Scenario make_server_faults_scenario(const ExperimentOptions& /*options*/) {
   return {{.parameters = {.lease_seconds = kRandomFaultLeaseSeconds}}, [](Experiment& experiment) {
             require_coverage(experiment.is_remote(), "it needs --transport tcp");
-            std::mutex restart_mutex;
+            RestartLauncher launcher;
             run_in_parallel(kInjectorCount + 1, [&](int index) {
-              Injector injector(experiment, index, restart_mutex);
+              Injector injector(experiment, index, launcher);
               if (index == kInjectorCount) return injector.inject_server_faults();
               injector.inject_faults([&] { return experiment.has_time_left(); });
             });
