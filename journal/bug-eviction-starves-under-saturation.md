@@ -38,7 +38,21 @@ the hosts had stored 12,000 entries and evicted 358. A controller whose only inp
 | A delay that is also armed between rounds | The evictor wakes every 50 ms, in which a mapped writer adds 100 MB. It would cap such a writer on a small pool |
 | The sum of the claims as a field of the record | The record has no free bytes, and a dead host's claim would need its own recovery |
 
-**Limits.** `status` still omits the current claims, at most a sixteenth of the tree. A tree whose latest sample had no entry to evict delays nobody, since waiting would not help.
+**Limits.** `status` still omits the current claims. A tree whose latest sample had no entry to evict delays nobody, since waiting would not help.
 
 **Tests.** `BackgroundEvictionTest` blocks the evictor's thread. Its tests of the delay and of the status fail on the old evictor. It replaces a test which required that a host
 with an empty write is delayed for another host's excess, which is the third fault above.
+
+## A regression in small trees
+
+Independent testing flooded a tree of 40 MiB with entries of 300 KiB, from two of three remote hosts. A claim of 1/48 of the limit was three entries, and each paid for a whole sample. Both hosts also chose the
+same oldest entries, and the loser took the tree for one without entries, so it stopped delaying its writes. Two alternating runs of 10 s each, at a load of 160 to 180:
+
+| Version | PUTs | Median size in `status`, MiB |
+|---|---|---|
+| 19255a7, whose `status` omitted about 45 MiB | 22,879 to 25,861 in four runs | 40 |
+| The first fix | 14,007, 17,268 | 199, 202 |
+| A failed sample counts only until any host evicts again; a host may claim a quarter of its backlog | 16,357, 14,380 | 56, 56 |
+| The same, but it may claim a sixteenth, or 64 entries of its backlog (chosen) | 21,480, 20,292 | 72, 49 |
+
+So such a flood is still about 13% slower than before, and `status` can omit 64 entries for each host.

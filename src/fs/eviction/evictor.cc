@@ -29,7 +29,8 @@ constexpr int64_t kUnreportedDivisor = 16;
 // Beyond their own writes, all hosts together can claim at least this fraction of a tree.
 constexpr int64_t kMinClaimDivisor = 32;
 // All claims together are at most this fraction of the limit, or of a larger excess. That bounds
-// what `status` omits, and what a concurrent recount counts twice.
+// what `status` omits, and what a concurrent recount counts twice. Of its own backlog, a host may
+// always claim this fraction, or kMinEvictionsPerSample entries, which take the same time as one.
 constexpr int64_t kMaxClaimDivisor = 16;
 constexpr uint32_t kMaxReportConflicts = 4;
 constexpr size_t kRemoteThreadCount = 8;
@@ -40,8 +41,14 @@ TreeUsage compute_claim(const TreeUsage& total, const TreeUsage& excess, const T
                         const TreeUsage& limit, int64_t host_count) {
   const TreeUsage min_part =
       total.clamp_counts({}, kUnlimitedUsage).divide_counts(kMinClaimDivisor * host_count);
-  const TreeUsage max_claim =
-      limit.clamp_counts(excess, kUnlimitedUsage).divide_counts(kMaxClaimDivisor * host_count);
+  const TreeUsage sample_usage{
+      total.block_count / std::max<int64_t>(total.file_count, 1) * kMinEvictionsPerSample,
+      kMinEvictionsPerSample};
+  const TreeUsage own_part =
+      sample_usage.clamp_counts(backlog.divide_counts(kMaxClaimDivisor), backlog);
+  const TreeUsage max_claim = limit.clamp_counts(excess, kUnlimitedUsage)
+                                  .divide_counts(kMaxClaimDivisor * host_count)
+                                  .clamp_counts(own_part, kUnlimitedUsage);
   return excess.clamp_counts({}, backlog + min_part + excess.divide_counts(host_count))
       .clamp_counts({}, max_claim);
 }
@@ -269,7 +276,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   const TreeUsage pressure_limit =
       can_evict ? TRY(update_pressure_limit(stop_token, trees, poll_interval)) : kUnlimitedUsage;
 
-  bool has_evicted = false;
+  bool should_continue = false;
   std::optional<uint16_t> recount_index;
   const nanoseconds later_time = std::max(now + poll_interval + kRetryInterval, next_round_time_);
   std::optional<nanoseconds> retry_time;
@@ -299,7 +306,13 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
       throttle_.remove_tree(tree.get_index());
       continue;
     }
-    if (is_scheduled && !unevictable_trees_.contains(tree.get_index())) {
+    // A sample also fails if another host has evicted its candidates first. So the excess counts as
+    // unevictable only until any host has evicted again.
+    const uint64_t eviction_count = tree.state.counts[kCacheEvictions];
+    const auto failure = failed_eviction_counts_.find(tree.get_index());
+    const bool may_be_evictable = is_scheduled && (failure == failed_eviction_counts_.end() ||
+                                                   failure->second != eviction_count);
+    if (may_be_evictable) {
       throttle_.set_excess(tree.get_index(),
                            {report.excess - report.claim, report.backlog - report.claim,
                             compute_tolerated_excess(limit, capacity), host_count_});
@@ -307,22 +320,21 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     const size_t thread_count = is_scheduled && volume_.is_remote() ? kRemoteThreadCount : 1;
     const TreeUsage evicted = TRY(evict_claim(stop_token, tree, limit, report, thread_count));
     if (!retry_time) retry_time = later_time;
-    if (evicted.file_count == 0) {
+    if (evicted.file_count == 0) failed_eviction_counts_[tree.get_index()] = eviction_count;
+    if (evicted.file_count == 0 && !may_be_evictable) {
       throttle_.remove_tree(tree.get_index());
-      unevictable_trees_.insert(tree.get_index());
       // An excess that stays belongs in the record, where `status` and the other hosts see it.
       TRY(report_usage(stop_token, tree, kUnlimitedUsage, RecountStart::kNever));
       continue;
     }
-    has_evicted = true;
-    unevictable_trees_.erase(tree.get_index());
+    should_continue = true;
     // A sample takes many round trips, so a small remainder is left to the next scheduled round.
     const TreeUsage max_remainder{report.claim.block_count / 4, report.claim.file_count / 4};
     if ((report.excess - evicted - max_remainder).has_positive_count()) retry_time = now;
   }
   retry_time_ = retry_time;
   if (recount_index) recount_ = TRY(start_recount(stop_token, *recount_index));
-  return has_evicted;
+  return should_continue;
 }
 
 Result<void> Evictor::run_rounds(const std::stop_token& stop_token, bool is_scheduled) {

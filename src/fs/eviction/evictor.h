@@ -7,7 +7,7 @@
 //    *recount*, which replaces the record's usage by that of a walk.
 // 2. A *claim* is usage that a host takes out of the record just before it evicts that much. So no
 //    two hosts evict for the same excess, and no claim starts from within a protected share. All
-//    claims together are a small part of the limit, and last for one sample.
+//    claims together are a small part of the tree, and last for one sample.
 // 3. A host that has changed files runs a *round*: it reports its usage, claims a part of the
 //    excess, and evicts it. The unclaimed excess that it has written is its *backlog*. So the work
 //    is divided as the writes are, and an idle host sends nothing.
@@ -20,7 +20,6 @@
 
 #include <map>
 #include <mutex>
-#include <set>
 
 #include "fs/eviction/evict_entries.h"
 #include "fs/eviction/tree_usage.h"
@@ -31,6 +30,8 @@
 #include "host/worker/worker_pool.h"
 
 namespace poolfs {
+
+inline constexpr uint32_t kMinEvictionsPerSample = 64;
 
 // The trees that an operation may evict from before it reports ENOSPC.
 enum class EvictionScope {
@@ -117,7 +118,7 @@ class Evictor {
 
   bool is_round_due();
   Result<void> schedule_next_round(const std::stop_token& stop_token, bool has_budgets);
-  // Returns true if it has evicted an entry.
+  // Returns true if a further round may evict.
   Result<bool> run_round(const std::stop_token& stop_token, bool is_scheduled);
   void start_requested_verifications();
   // Returns true if the caller must start a recount of `tree`.
@@ -159,7 +160,8 @@ class Evictor {
   std::vector<std::pair<uint16_t, TreeUsage>> max_unreported_usages_;
   std::map<uint16_t, CacheCounts> reported_counts_;
   std::map<uint16_t, TreeUsage> backlogs_;
-  std::set<uint16_t> unevictable_trees_;  // Their latest sample had no entry to evict.
+  // The kCacheEvictions of each tree at its latest sample that evicted nothing.
+  std::map<uint16_t, uint64_t> failed_eviction_counts_;
   std::optional<Recount> recount_;
   std::map<uint16_t, Verification> verifications_;
 };

@@ -14,7 +14,6 @@ namespace poolfs {
 namespace {
 
 constexpr size_t kCandidatesPerEviction = 6;
-constexpr size_t kMinEvictionsPerSample = 64;
 constexpr size_t kMaxEvictionsPerSample = 1024;
 constexpr size_t kEvictionsPerHazardScan = 64;
 // An operation's step in a tree with fewer entries shrinks in proportion, since every writer of
@@ -104,7 +103,8 @@ Result<TreeSample> Evictor::take_sample(Worker& worker, const CacheTree& tree,
   auto node = idle_walkers_.extract(tree.record.root);
   lock.unlock();
   TreeWalker walker = node ? std::move(node.mapped()) : TreeWalker(volume_, tree.record);
-  eviction_count = std::clamp(eviction_count, kMinEvictionsPerSample, kMaxEvictionsPerSample);
+  eviction_count =
+      std::clamp<size_t>(eviction_count, kMinEvictionsPerSample, kMaxEvictionsPerSample);
   TreeSample sample = TRY(walker.take_sample(worker, kCandidatesPerEviction * eviction_count));
   lock.lock();
   idle_walkers_.insert_or_assign(tree.record.root, std::move(walker));

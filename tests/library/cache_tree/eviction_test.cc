@@ -2,7 +2,7 @@
 #include <thread>
 
 #include "bench/library/observed_pool.h"
-#include "fs/eviction/write_throttle.h"
+#include "fs/eviction/evictor.h"
 #include "fs/usage/pressure.h"
 #include "library/concurrency.h"
 #include "support/commands.h"
@@ -290,7 +290,7 @@ TEST_P(BackgroundEvictionTest, StatusIncludesWhatIsStillToBeEvicted) {
       const uint64_t size = get_status().size;
       if (size == 0) return;  // The first report is still to come.
       max_size = std::max(max_size, size);
-      EXPECT_GE(size, (count_names("cache") - 1) * kEntrySize * 15 / 16);
+      EXPECT_GE(size / kEntrySize + 1 + kMinEvictionsPerSample, count_names("cache"));
     });
   });
   EXPECT_GT(max_size, 3 * kBudget);
