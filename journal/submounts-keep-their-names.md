@@ -82,3 +82,16 @@ The twelve earlier scripts now require EBUSY, unchanged names, the file of the t
 - Another host's rename is not refused in the interval between a mount and its mark, and gets EBUSY for up to a second after a container's exit.
 - A namespace without a process that the daemon may trace is not seen, nor is one that only a secondary thread has.
 - A mount that is made between the local check and the kernel's move of the entry is not seen.
+
+## A flag saves the lookup of the marks
+
+At first, each rename and removal of a directory looked up its lock record, which scans two buckets. The crash point tests rejected that: a remote exchange of two directories took 2,478 pool accesses, against a limit of 2,000.
+
+| Option | Exchange | Rename over a directory |
+|---|--:|--:|
+| Look up the marks, with a prefetch for the source | 2,478 | 2,351 |
+| Prefetch for the target too, my first guess | 2,478 | 2,671 |
+| No prefetch | 2,077 | 2,031 |
+| Only if the inode has a flag that its first mark sets (chosen); equal to no check at all | 1,978 | 1,849 |
+
+The mark already wrote the inode's slot, so the flag adds no word to its transaction. All eight flag bits were taken, but that of an immutable file has no meaning for a directory. Some older pools have it set, which costs only the lookup.

@@ -10,6 +10,15 @@ namespace {
 // No incarnation has this value.
 constexpr uint64_t kUnknownOutcome = 0;
 
+// Set with a directory's first mark, and never cleared. Directories have no other use for the bit.
+constexpr InodeFlag kHasHadMountMark = kImmutable;
+
+// A base directory gets its marks without a copy-up, so it has no flag.
+bool may_have_mount_mark(const Inode& inode) {
+  return inode.is_directory() &&
+         (inode.record.has_flag(kHasHadMountMark) || is_base_inode(inode.record.number));
+}
+
 bool is_own_mark(const Context& context, const LockEntry& lock) {
   return lock.kind == LockKind::kMount && lock.incarnation == get_incarnation(context);
 }
@@ -17,7 +26,7 @@ bool is_own_mark(const Context& context, const LockEntry& lock) {
 // Returns the incarnation that has the mark.
 Result<uint64_t> set_mark(Context& context, InodeNumber directory) {
   prefetch_lease(context);
-  const Inode inode = TRY(load_directory(context, directory));
+  Inode inode = TRY(load_directory(context, directory));
   LockSet set = TRY(load_locks(context, directory));
   LockVector locks = TRY(select_unabandoned_locks(context, set));
   if (std::ranges::none_of(locks, std::bind_front(is_own_mark, std::cref(context)))) {
@@ -26,7 +35,12 @@ Result<uint64_t> set_mark(Context& context, InodeNumber directory) {
                      .type = LockType::kShared,
                      .kind = LockKind::kMount});
     TRY(renew_expired_lease(context));
-    TRY(add_entry_to_write_set(context.txn, inode.entry));
+    if (may_have_mount_mark(inode)) {
+      TRY(add_entry_to_write_set(context.txn, inode.entry));
+    } else {
+      inode.record.set_flag(kHasHadMountMark);
+      TRY(store_inode(context, inode));
+    }
     TRY(store_locks(context, set, locks));
   }
   return get_incarnation(context);
@@ -35,11 +49,11 @@ Result<uint64_t> set_mark(Context& context, InodeNumber directory) {
 }  // namespace
 
 void prefetch_mount_marks(Context& context, const Inode& inode) {
-  if (inode.is_directory()) prefetch_locks(context, inode.record.number);
+  if (may_have_mount_mark(inode)) prefetch_locks(context, inode.record.number);
 }
 
 Result<void> check_no_mount_mark(Context& context, const Inode& inode, MarkOwner owner) {
-  if (!inode.is_directory()) return {};
+  if (!may_have_mount_mark(inode)) return {};
   const LockSet set = TRY(load_locks(context, inode.record.number));
   for (const LockEntry& lock : set.locks) {
     if (lock.kind != LockKind::kMount ||

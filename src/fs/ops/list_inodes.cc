@@ -47,7 +47,7 @@ Result<std::vector<LinkedInode>> TransferSupport::list_inodes(FileSystem& file_s
     if (!inode) return;
     // An overlay record overrides the base image.
     const InodeRecord& record = inode->record;
-    inodes[record.number] = {record.number, record.link_count, record.has_flag(kImmutable),
+    inodes[record.number] = {record.number, record.link_count, record.is_immutable(),
                              static_cast<uint64_t>(id)};
   };
   TRY(scan_table_records(*file_system.volume_, caller, RecordKind::kInode, 0,
