@@ -17,9 +17,10 @@ struct NamedInode {
   uint64_t name_version = 0;
 };
 
-// The operations of FileSystem and File that only export and import need.
+// The operations of FileSystem and File that only export, import and fs/images need.
 class TransferSupport {
  public:
+  static Volume& get_volume(FileSystem& file_system) { return *file_system.volume_; }
   // Fails with ECANCELED unless `name` refers to `inode`, which may be in use.
   static Result<void> unlink_inode(FileSystem& file_system, const Caller& caller,
                                    InodeNumber parent, std::string_view name, InodeNumber inode);

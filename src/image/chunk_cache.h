@@ -21,8 +21,9 @@ class ChunkCache {
   ChunkCache(Region region, size_t capacity);
 
   // The range starts at `offset` within the region, and must lie inside it. Calls `reader` at most
-  // once.
-  Result<void> read_bytes(PoolReader& reader, uint64_t offset, std::span<std::byte> output);
+  // once. Images with the same region share the cache if each has its own `image_index`.
+  Result<void> read_bytes(PoolReader& reader, uint64_t offset, std::span<std::byte> output,
+                          uint32_t image_index = 0);
 
  private:
   using ChunkBytes = std::shared_ptr<const std::vector<std::byte>>;
@@ -34,7 +35,8 @@ class ChunkCache {
   ChunkBytes find_chunk(uint64_t index);
   uint64_t get_read_ahead_count(uint64_t first_index, uint64_t last_index);
   void insert_chunk(uint64_t index, std::span<const std::byte> bytes);
-  Result<void> fetch_bytes(PoolReader& reader, uint64_t offset, std::span<std::byte> output);
+  Result<void> fetch_bytes(PoolReader& reader, uint64_t offset, std::span<std::byte> output,
+                           uint32_t image_index);
 
   const Region region_;
   const size_t max_chunk_count_;

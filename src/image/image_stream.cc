@@ -22,9 +22,9 @@ Result<uint64_t> ImageStream::append_content(uint64_t size, const ReadContent& r
   return content_offset;
 }
 
-Result<uint64_t> ImageStream::append_link_target(std::string_view target) {
-  return append_content(target.size(), [&](uint64_t offset, std::span<std::byte> output) {
-    target.copy(reinterpret_cast<char*>(output.data()), output.size(), offset);
+Result<uint64_t> ImageStream::append_bytes(std::string_view bytes) {
+  return append_content(bytes.size(), [&](uint64_t offset, std::span<std::byte> output) {
+    bytes.copy(reinterpret_cast<char*>(output.data()), output.size(), offset);
     return Result<void>();
   });
 }
@@ -59,7 +59,7 @@ Result<ImageHeader> stream_directory_image(const std::filesystem::path& source_d
     const auto read_content = std::bind_front(read_source_file, std::cref(plan), number);
     plan.set_content_offset(number, TRY(S_ISREG(inode.record.mode)
                                             ? stream.append_content(inode.record.size, read_content)
-                                            : stream.append_link_target(inode.content)));
+                                            : stream.append_bytes(inode.content)));
   }
   return stream.write_metadata(std::move(plan));
 }

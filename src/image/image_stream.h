@@ -23,7 +23,7 @@ class ImageStream {
 
   // Returns the value for ImageInodeRecord::offset.
   Result<uint64_t> append_content(uint64_t size, const ReadContent& read_content);
-  Result<uint64_t> append_link_target(std::string_view target);
+  Result<uint64_t> append_bytes(std::string_view bytes);
   // Seals `plan`, whose inodes other than directories must have their offsets from this stream.
   Result<ImageHeader> write_metadata(ImagePlan plan);
 

@@ -60,6 +60,7 @@ Result<void> CheckPass::check_name(const NameSummary& name, bool is_listed) {
     return make_corruption_error("it was inserted after its shard's version");
   }
   if (record.inode == kNoInode) return check_serial_number(record.serial_number, 0);
+  if (get_image_index(record.inode) != 0) return check_image_name(record);
   if (!has_inode_summary(record.inode, type)) return {};
   const auto& inode = inodes_[record.inode].record;
   if (!inode || (inode->mode & S_IFMT) != type) {

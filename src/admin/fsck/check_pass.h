@@ -18,6 +18,7 @@
 #include "admin/fsck/owner_counts.h"
 #include "admin/fsck/structure_loader.h"
 #include "format/checksums.h"
+#include "format/image_record.h"
 #include "image/image_reader.h"
 #include "overlay/key_hash.h"
 
@@ -127,6 +128,10 @@ class CheckPass {
     InodeRecord record;
     std::vector<Extent> root;
   };
+  struct ImageSummary {
+    ImageRecord record;
+    uint64_t name_count = 0;
+  };
   struct ListingSlot {
     uint64_t position = 0;  // page * kWordsPerPage + slot
     uint64_t value = 0;
@@ -206,6 +211,11 @@ class CheckPass {
   Result<void> check_name(const NameSummary& name, bool is_listed);
   Result<void> check_file_links();
 
+  // check_images.cc
+  Result<void> check_image_name(const NameRecord& name);
+  void add_image_file_links();
+  Result<void> check_image_list();
+
   // check_cache_trees.cc
   uint16_t get_cache_tree(InodeNumber directory) const;
   Result<void> check_directory_tree(const InodeRecord& directory) const;
@@ -228,6 +238,7 @@ class CheckPass {
 
   std::unordered_map<InodeNumber, InodeSummary> inodes_;
   std::unordered_map<uint16_t, InodeNumber> cache_tree_roots_;
+  std::map<uint32_t, ImageSummary> attached_images_;
   // By inode: 1 for kHasExtendedAttributes, minus 1 for an ExtendedAttributeRecord.
   std::unordered_map<InodeNumber, int> missing_attribute_counts_;
   std::vector<NameSummary> names_;

@@ -85,12 +85,14 @@ Result<void> CheckPass::check_structures() {
   TRY(record_error(check_bucket_versions_and_keys(), false, [] { return "overlay table"; }));
   TRY(record_error(check_reclaim_bitmap(), false, [] { return "reclaim bitmap"; }));
   TRY(check_names());
+  add_image_file_links();
   TRY(check_file_links());
   for (const auto& inode : inodes_) {
     TRY(record_error(check_inode(inode.first, inode.second), false,
                      [&] { return fmt::format("inode {}", to_integer(inode.first)); }));
   }
   TRY(record_error(check_cache_tree_roots(), false, [] { return "cache trees"; }));
+  TRY(record_error(check_image_list(), false, [] { return "images"; }));
   TRY(record_error(check_attribute_records(), false, [] { return "extended attributes"; }));
   if (lost_whiteout_count_ != 0) {
     TRY(record_error(

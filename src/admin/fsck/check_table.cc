@@ -21,6 +21,8 @@ std::string describe_entry(SlotIndex slot, std::span<const std::byte> record) {
   if (key->kind == RecordKind::kCacheTree) {
     return fmt::format("cache tree {} ({})", to_integer(key->owner), slot_text);
   }
+  if (key->kind == kImageRecordKind)
+    return fmt::format("image {} ({})", to_integer(key->owner), slot_text);
   if (key->kind == RecordKind::kExtendedAttributes) {
     return fmt::format("extended attributes of inode {} ({})", to_integer(key->owner), slot_text);
   }
@@ -106,6 +108,8 @@ Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
     TRY(decode_attribute_record(record));
   } else if (key.kind == RecordKind::kCacheTree) {
     TRY(decode_cache_tree(record));
+  } else if (key.kind == kImageRecordKind) {
+    TRY(decode_image_record(record));
   } else {
     TRY(decode_inode(layout_, record));
   }
@@ -132,6 +136,8 @@ Result<void> CheckPass::account_entry(SlotIndex slot, const Word& word,
     const CacheTreeRecord tree = TRY(decode_cache_tree(record));
     cache_tree_roots_[tree.index] = tree.root;
   }
+  if (key.kind == kImageRecordKind)
+    attached_images_[static_cast<uint32_t>(key.owner)].record = TRY(decode_image_record(record));
   if (key.kind == RecordKind::kExtendedAttributes) --missing_attribute_counts_[key.owner];
   if (key.name.starts_with('\0')) slots_to_reclaim_.push_back(slot);
   return {};
@@ -142,7 +148,8 @@ Result<void> CheckPass::account_name(const DecodedName& name, RecordReference re
   names_.push_back({record, reference});
   ++inodes_[record.parent].name_record_count;
   const auto count_name = [&](InodeNumber inode, uint32_t type, int count) {
-    if (has_inode_summary(inode, type)) inodes_[inode].name_count += count;
+    if (has_inode_summary(inode, type) && get_image_index(inode) == 0)
+      inodes_[inode].name_count += count;
     InodeSummary& parent = inodes_[record.parent];
     parent.entry_count += count;
     parent.subdirectory_count += S_ISDIR(type) ? count : 0;
@@ -160,7 +167,8 @@ Result<void> CheckPass::account_name(const DecodedName& name, RecordReference re
   ++counts_.name_count;
   const uint32_t type = uint32_t{record.type} << kTypeShift;
   count_name(record.inode, type, 1);
-  if (S_ISDIR(type)) inodes_[record.inode].naming_directory = record.parent;
+  if (S_ISDIR(type) && get_image_index(record.inode) == 0)
+    inodes_[record.inode].naming_directory = record.parent;
   return {};
 }
 

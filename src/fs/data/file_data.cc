@@ -4,6 +4,7 @@
 
 #include "fs/data/block_checksums.h"
 #include "fs/data/image_checksum_file.h"
+#include "fs/inode/attached_image.h"
 
 namespace poolfs {
 namespace {
@@ -171,6 +172,10 @@ Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
                          std::span<std::byte> output) {
   if (offset >= inode.record.size || output.empty()) return 0;
   output = output.first(std::min<uint64_t>(output.size(), inode.record.size - offset));
+  if (const InodeNumber number = inode.record.number; get_image_index(number) != 0) [[unlikely]] {
+    TRY(TRY(AttachedImage::open(context, number)).read_content(number, offset, output));
+    return output.size();
+  }
   const uint64_t end = offset + output.size();
   if (should_ignore_appends(context, inode) &&
       end <= get_first_appendable_block(inode) * kBlockSize) {

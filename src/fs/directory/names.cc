@@ -1,6 +1,7 @@
 #include "fs/directory/names.h"
 
 #include "fs/directory/retained_names.h"
+#include "fs/inode/attached_image.h"
 #include "fs/inode/file_usage.h"
 #include "fs/inode/permissions.h"
 #include "host/worker/removal_log.h"
@@ -11,6 +12,10 @@ namespace {
 
 Result<std::optional<ImageEntry>> find_base_entry(Context& context, const Name& name) {
   if (!is_base_inode(name.directory)) return std::nullopt;
+  if (get_image_index(name.directory) != 0) [[unlikely]] {
+    return TRY(AttachedImage::open(context, name.directory))
+        .find_entry(name.directory, name.entry_name);
+  }
   ReconnectingConnection& connection = context.worker.connection;
   const ImageInode directory = TRY(context.volume.read_base_inode(connection, name.directory));
   if (directory.entry_count == 0) return std::nullopt;
@@ -140,7 +145,7 @@ Result<void> prefetch_name_change(Context& context, const Name& name) {
 Result<void> bind_name(Context& context, const DirectoryShard& shard, Name& name,
                        const Inode& inode) {
   TRY(update_counts(context, shard, name, inode.record.number, inode.record.mode & S_IFMT,
-                    inode.record.get_serial_number()));
+                    inode.get_serial_number()));
   name.inode_slot = get_slot_hint(inode);
   return store_name(context, shard, name);
 }

@@ -4,6 +4,7 @@
 
 #include "format/checksums.h"
 #include "fs/directory/path_guards.h"
+#include "fs/inode/attached_image.h"
 #include "fs/inode/last_use.h"
 
 namespace poolfs {
@@ -17,7 +18,7 @@ constexpr size_t kMaxShardCountForExtraShard = kMaxDirectoryShardCount * 7 / 8;
 
 Result<ImageInode> read_base_directory(Context& context, const Inode& directory) {
   if (is_base_inode(directory.record.number)) {
-    return context.volume.read_base_inode(context.worker.connection, directory.record.number);
+    return read_image_inode(context, directory.record.number);
   }
   return ImageInode{.attributes = {.link_count = 2}};
 }

@@ -1,5 +1,6 @@
 #include "fs/inode/inode.h"
 
+#include "fs/inode/attached_image.h"
 #include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
 
@@ -7,7 +8,7 @@ namespace poolfs {
 namespace {
 
 Result<Inode> load_base_inode(Context& context, InodeNumber number) {
-  const ImageInode base = TRY(context.volume.read_base_inode(context.worker.connection, number));
+  const ImageInode base = TRY(read_image_inode(context, number));
   const Attributes& attributes = base.attributes;
   if (attributes.size > kMaxFileSize) {
     return make_corruption_error("base inode {} has {} bytes", to_integer(number), attributes.size);
@@ -24,9 +25,12 @@ Result<Inode> load_base_inode(Context& context, InodeNumber number) {
                   .device = attributes.device};
   inode.record.set_flag(kPinned, attributes.is_pinned);
   inode.record.block_count = divide_up(inode.record.size, kBlockSize);
+  const bool is_attached = get_image_index(number) != 0;
+  if (is_attached) inode.image_serial_number = attributes.serial_number;
   if (inode.record.size > 0) {
+    // The content of an attached image has no contiguous pool range, so read_data() ignores this.
     auto* extent = new (context.txn.allocate_bytes(sizeof(Extent)).data())
-        Extent{0, inode.record.block_count, to_integer(base.data_offset)};
+        Extent{0, inode.record.block_count, is_attached ? 0 : to_integer(base.data_offset)};
     inode.root = {extent, 1};
   }
   inode.is_sealed = attributes.is_sealed;
@@ -233,7 +237,7 @@ Result<void> update_modify_time(Context& context, Inode& inode) {
 Attributes get_partial_attributes(const Inode& inode) {
   const InodeRecord& record = inode.record;
   return {.inode = record.number,
-          .serial_number = record.get_serial_number(),
+          .serial_number = inode.get_serial_number(),
           .mode = record.mode,
           .link_count = inode.is_directory() ? 2 * record.link_count : record.link_count,
           .uid = record.uid,

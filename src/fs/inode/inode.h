@@ -20,11 +20,15 @@ struct Inode {
   bool is_pinned_by_image = false;  // It is a sealed subtree's top or ancestor.
   bool is_traversed = false;        // See kImageInodeTraversed.
   bool has_reclaim_bit = false;
+  uint32_t image_serial_number = 0;  // Only in an attached image.
   StoredUsage stored_usage{};
   InodeTimes initial_times{};  // Until the inode is in the overlay and has a line.
 
   bool is_directory() const { return S_ISDIR(record.mode); }
   bool is_in_overlay() const { return entry.is_present; }
+  uint32_t get_serial_number() const {
+    return image_serial_number != 0 ? image_serial_number : record.get_serial_number();
+  }
 };
 
 // Fails with ESTALE if the inode has been freed.

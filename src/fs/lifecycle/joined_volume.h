@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fs/data/image_file_cache.h"
 #include "fs/eviction/evictor.h"
 #include "fs/lifecycle/maintenance.h"
 #include "fs/listing/snapshot_cache.h"
@@ -12,7 +13,8 @@ struct JoinedVolume final : private VolumeServices {
                                                     const FileSystemOptions& options);
 
   JoinedVolume(std::unique_ptr<PoolContext> pool_context, const FileSystemOptions& options)
-      : volume(std::move(pool_context), options, *this) {}
+      : volume(std::move(pool_context), options, *this),
+        image_file_cache_(volume.is_remote() ? options.image_cache_size : 0) {}
   JoinedVolume(const JoinedVolume&) = delete;
   JoinedVolume& operator=(const JoinedVolume&) = delete;
   ~JoinedVolume() override;
@@ -30,9 +32,14 @@ struct JoinedVolume final : private VolumeServices {
   Result<void> renew_directory_time(Context& context, const ShardTime& shard_time) override;
   Result<void> complete_deferred_loan(const WorkerLease& writer) override;
   Result<void> complete_abandoned_loan(Host& host) override;
+  Result<void> read_image_file(Context& context, const ImageRecord& image, uint64_t offset,
+                               std::span<std::byte> output) override {
+    return image_file_cache_.read_bytes(context, image, offset, output);
+  }
 
   Evictor evictor_{volume};
   SnapshotCache snapshot_cache_;
+  ImageFileCache image_file_cache_;
 };
 
 }  // namespace poolfs

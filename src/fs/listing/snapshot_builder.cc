@@ -234,17 +234,16 @@ class SnapshotBuilder {
 
 }  // namespace
 
-Result<SnapshotState> load_base_snapshot(ReconnectingConnection& connection,
-                                         const ImageReader& image, const ImageInode& directory) {
-  const std::vector<DirectoryEntry> entries = TRY(image.list_entries(connection, directory));
+SnapshotState make_base_snapshot(std::span<const DirectoryEntry> entries) {
+  const auto entry_count = static_cast<uint32_t>(entries.size());
   std::vector<KeyedEntry> additions;
   additions.reserve(entries.size());
   for (const DirectoryEntry& entry : entries) {
-    additions.push_back({make_base_key(entry.name, directory.entry_count, additions.size()),
+    additions.push_back({make_base_key(entry.name, entry_count, additions.size()),
                          0,
                          {entry.name, entry.inode, entry.type, entry.serial_number}});
   }
-  SnapshotState state{.base_entry_count = directory.entry_count};
+  SnapshotState state{.base_entry_count = entry_count};
   state.base_entries.apply_changes(additions);
   return state;
 }

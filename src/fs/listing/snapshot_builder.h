@@ -27,9 +27,8 @@ struct SnapshotState {
   bool is_complete() const { return records.get_size() == snapshot_version.record_count; }
 };
 
-// Returns the snapshot of `directory` from before its first change.
-Result<SnapshotState> load_base_snapshot(ReconnectingConnection& connection,
-                                         const ImageReader& image, const ImageInode& directory);
+// Returns the snapshot of a directory with the image's `entries`, from before its first change.
+SnapshotState make_base_snapshot(std::span<const DirectoryEntry> entries);
 
 // Returns the snapshot at `snapshot_version`, which may be incomplete. It shares what is unchanged
 // with `previous`, whose snapshot version is not later and which may be incomplete too.

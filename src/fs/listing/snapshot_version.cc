@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "format/image_record.h"
 #include "fs/directory/retained_names.h"
 #include "fs/directory/shards.h"
 
@@ -20,13 +21,14 @@ constexpr std::array kSnapshotVersionWords = {kShardVersionWord, kShardEntryCoun
                                               kShardRootWord};
 
 Result<uint32_t> load_parent_serial_number(Context& context, const InodeRecord& directory) {
-  if (is_base_inode(directory.parent)) return get_base_serial_number(directory.parent);
+  if (is_base_inode(directory.parent) && get_image_index(directory.parent) == 0)
+    return get_base_serial_number(directory.parent);
   const auto parent = load_unrecovered_inode(context, directory.parent);
   // Only a removed directory can outlive its parent.
   if (!parent && parent.error().code == ESTALE && directory.is_orphan()) {
     return directory.get_serial_number();
   }
-  return parent.map([](const Inode& inode) { return inode.record.get_serial_number(); });
+  return parent.map([](const Inode& inode) { return inode.get_serial_number(); });
 }
 
 bool is_shard_stable(const ShardWords& first, const ShardWords& second) {
@@ -97,7 +99,7 @@ Result<SnapshotVersion> load_snapshot_version(
     std::optional<std::chrono::nanoseconds> retention_time) {
   return volume.run(caller, Access::kRead, [&](Context& context) -> Result<SnapshotVersion> {
     const Inode inode = TRY(load_directory(context, directory));
-    SnapshotVersion snapshot_version{{inode.record.parent, inode.record.get_serial_number(),
+    SnapshotVersion snapshot_version{{inode.record.parent, inode.get_serial_number(),
                                       TRY(load_parent_serial_number(context, inode.record))},
                                      inode.record.is_orphan()};
     if (snapshot_version.is_removed) return snapshot_version;

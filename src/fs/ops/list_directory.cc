@@ -5,6 +5,7 @@
 // it as slowly as it likes, and needs nothing to stay in the pool.
 #include "common/exponential_backoff.h"
 #include "common/thread/abortable_wait.h"
+#include "fs/inode/attached_image.h"
 #include "fs/listing/snapshot_builder.h"
 #include "fs/listing/snapshot_cache.h"
 #include "host/worker/removal_log.h"
@@ -58,10 +59,8 @@ class DirectoryLister {
       if (find_current_snapshot()) return snapshot;
     }
     if (!snapshot) {
-      snapshot = std::make_shared<const SnapshotState>(
-          TRY(run_with_connection([&](ReconnectingConnection& connection) {
-            return load_base_snapshot(connection, volume_.get_image(), base);
-          })));
+      snapshot =
+          std::make_shared<const SnapshotState>(make_base_snapshot(TRY(list_base_entries(base))));
     }
     snapshot = TRY(build_snapshot(std::move(snapshot), snapshot_version));
     if (!snapshot->snapshot_version.is_removed) cache.store_snapshot(directory_, snapshot);
@@ -77,8 +76,24 @@ class DirectoryLister {
 
   Result<ImageInode> read_base_directory() {
     if (!is_base_inode(directory_)) return ImageInode{};
+    if (get_image_index(directory_) != 0) {
+      return volume_.run(caller_, Access::kRead,
+                         [&](Context& context) { return read_image_inode(context, directory_); });
+    }
     return run_with_connection([&](ReconnectingConnection& connection) {
       return volume_.read_base_inode(connection, directory_);
+    });
+  }
+
+  Result<std::vector<DirectoryEntry>> list_base_entries(const ImageInode& base) {
+    if (get_image_index(directory_) != 0) {
+      return volume_.run(
+          caller_, Access::kRead, [&](Context& context) -> Result<std::vector<DirectoryEntry>> {
+            return TRY(AttachedImage::open(context, directory_)).list_entries(directory_);
+          });
+    }
+    return run_with_connection([&](ReconnectingConnection& connection) {
+      return volume_.get_image().list_entries(connection, base);
     });
   }
 

@@ -23,6 +23,7 @@ namespace poolfs {
 class Evictor;
 class SnapshotCache;
 class Volume;
+struct ImageRecord;
 
 // What a Volume needs from the layers above it. Each function may run transactions on that Volume.
 class VolumeServices {
@@ -40,6 +41,9 @@ class VolumeServices {
   virtual Result<void> renew_directory_time(Context& context, const ShardTime& shard_time) = 0;
   virtual Result<void> complete_deferred_loan(const WorkerLease& writer) = 0;
   virtual Result<void> complete_abandoned_loan(Host& host) = 0;
+  // See fs/data/image_file_cache.h.
+  virtual Result<void> read_image_file(Context& context, const ImageRecord& image, uint64_t offset,
+                                       std::span<std::byte> output) = 0;
 };
 
 class Volume {
@@ -64,6 +68,10 @@ class Volume {
   }
   Result<ImageInode> read_base_inode(ReconnectingConnection& connection, InodeNumber number) const {
     return number == kRootInode ? base_root_ : image_->read_inode(connection, number);
+  }
+  Result<void> read_image_file(Context& context, const ImageRecord& image, uint64_t offset,
+                               std::span<std::byte> output) {
+    return services_.read_image_file(context, image, offset, output);
   }
   PoolClock& get_clock() { return membership_.get_clock(); }
   HazardTable& get_hazards() { return membership_.get_hazards(); }

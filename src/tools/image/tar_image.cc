@@ -72,7 +72,7 @@ Result<void> add_entry(archive* reader, archive_entry* header, std::string_view 
                         target.size(), kMaxSymlinkLength);
     }
     record.size = target.size();
-    record.offset = TRY(stream.append_link_target(target));
+    record.offset = TRY(stream.append_bytes(target));
   } else {
     record.size = S_ISREG(record.mode) ? static_cast<uint64_t>(archive_entry_size(header)) : 0;
     record.offset =
