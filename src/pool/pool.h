@@ -291,7 +291,7 @@ class Pool {
   // For a formatted pool, before the first store. Returns null unless the pool is mapped: a memory
   // server holds the flag for its clients.
   virtual Result<std::shared_ptr<DirtyFlag>> acquire_dirty_flag() { return nullptr; }
-  // True while a memory server of a version up to 1.1 has this mapped pool open on this machine.
+  // True while a memory server of a version up to 1.2 has this mapped pool open on this machine.
   virtual Result<bool> has_older_server() const { return false; }
 };
 

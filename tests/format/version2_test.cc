@@ -93,7 +93,8 @@ TEST(SuperblockTest, ChecksumMayLackTheLatestOfTwoFeatures) {
   }
 }
 
-// A fenced host of version 1.1 could rejoin through that server, which locks only this byte.
+// A fenced host of an older version could rejoin through that server. Version 1.1 locks only
+// kServer, and version 1.2 one more byte.
 TEST_F(FormatVersion2Test, FirstHostRefusesToJoinBesideAnOlderServer) {
   extract_fixture("version2.mapped");
   const auto join_pool = [&] {
@@ -102,6 +103,8 @@ TEST_F(FormatVersion2Test, FirstHostRefusesToJoinBesideAnOlderServer) {
   {
     const FileDescriptor file(open(pool_path_.c_str(), O_RDWR | O_CLOEXEC));
     ASSERT_TRUE(REQUIRE(try_set_file_lock(file, F_WRLCK, LockByte::kServer)));
+    EXPECT_THAT(join_pool().standard_error, HasSubstr("memory server runs an older version"));
+    ASSERT_TRUE(REQUIRE(try_set_file_lock(file, F_RDLCK, LockByte::kVersion12Server)));
     EXPECT_THAT(join_pool().standard_error, HasSubstr("memory server runs an older version"));
     EXPECT_EQ(read_file(pool_path_)[offsetof(Superblock, features)], 0);
   }

@@ -9,10 +9,11 @@
 namespace poolfs {
 
 enum class LockByte : off_t {
-  kMapping = 0,        // Shared by every MappedPool.
-  kServer = 1,         // Held exclusively by the memory server.
-  kDirtyFlag = 2,      // Shared by every DirtyFlag.
-  kCurrentServer = 3,  // Shared by a server of version 1.2 or later, before it locks kServer.
+  kMapping = 0,          // Shared by every MappedPool.
+  kServer = 1,           // Held exclusively by the memory server.
+  kDirtyFlag = 2,        // Shared by every DirtyFlag.
+  kVersion12Server = 3,  // Version 1.2 uses this as kCurrentServer.
+  kCurrentServer = 4,    // Shared by a server of version 1.3 or later, before it locks kServer.
 };
 
 inline struct flock make_file_lock(int16_t type, LockByte byte) {
