@@ -83,7 +83,9 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start_replica(
 MemoryServer::MemoryServer(std::shared_ptr<MappedPool> pool, const TokenKey& key,
                            const std::shared_ptr<ServerProcess>& process)
     : pool_(std::move(pool)),
-      truncation_guard_(pool_ ? std::make_unique<TruncationGuard>(*pool_) : nullptr),
+      truncation_guard_(pool_ ? std::make_unique<TruncationGuard>(pool_->get_mapped_bytes(),
+                                                                  pool_->get_location())
+                              : nullptr),
       context_{.memory = pool_ ? pool_->get_memory() : PoolMemory({}, false),
                .key = key,
                .process = process ? process : std::make_shared<ServerProcess>()} {}

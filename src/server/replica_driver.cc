@@ -39,6 +39,10 @@ ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const To
       key_(key),
       dirty_flag_(std::move(dirty_flag)),
       page_sums_(std::move(page_sums)),
+      page_sums_guard_(
+          page_sums_ ? std::make_unique<TruncationGuard>(page_sums_->get_mapped_bytes(),
+                                                         "the sums file of " + configuration.name)
+                     : nullptr),
       replica_(configuration.options, configuration.file, *this) {
   if (replica_.get_status().checksum_state == ChecksumState::kDamaged) {
     spdlog::warn(

@@ -9,6 +9,7 @@
 #include "pool/integrity/page_sums_file.h"
 #include "server/peer_links.h"
 #include "server/replication/replica.h"
+#include "server/truncation_guard.h"
 
 namespace poolfs {
 
@@ -113,6 +114,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   const TokenKey key_;
   std::shared_ptr<DirtyFlag> dirty_flag_;
   const std::unique_ptr<PageSumsFile> page_sums_;
+  const std::unique_ptr<TruncationGuard> page_sums_guard_;
 
   std::mutex mutex_;
   bool are_links_closed_ = false;

@@ -51,10 +51,10 @@ void handle_bus_error(int signal_number, siginfo_t* information, void* /*context
 
 }  // namespace
 
-TruncationGuard::TruncationGuard(const MappedPool& pool)
+TruncationGuard::TruncationGuard(std::span<const std::byte> mapping, std::string_view file_name)
     : message_(fmt::format(
           "{}: the file was truncated while it was served, or its storage is full or has failed\n",
-          pool.get_location())) {
+          file_name)) {
   const std::scoped_lock lock(registration_mutex);
   if (first_registration == nullptr) {
     struct sigaction action {};
@@ -69,8 +69,8 @@ TruncationGuard::TruncationGuard(const MappedPool& pool)
     first_registration = registration_ = new Registration{.next = first_registration};
   }
   registration_->message = &message_;
-  registration_->size = pool.get_size();
-  registration_->address = reinterpret_cast<uintptr_t>(pool.get_mapped_bytes().data());
+  registration_->size = mapping.size();
+  registration_->address = reinterpret_cast<uintptr_t>(mapping.data());
 }
 
 TruncationGuard::~TruncationGuard() { registration_->address = 0; }

@@ -5,12 +5,12 @@
 
 namespace poolfs {
 
-// While it exists, a SIGBUS inside the mapping of `pool` is logged, and replaces the whole mapping
-// by private zero pages. The dirty flag and the batch history then show an overwritten pool, and
+// While it exists, a SIGBUS inside `mapping` is logged, and replaces the whole mapping by private
+// zero pages. The dirty flag and the batch history of a pool then show that it was overwritten, and
 // every batch checks one of them after its last access.
 class TruncationGuard {
  public:
-  explicit TruncationGuard(const MappedPool& pool);
+  TruncationGuard(std::span<const std::byte> mapping, std::string_view file_name);
   TruncationGuard(const TruncationGuard&) = delete;
   TruncationGuard& operator=(const TruncationGuard&) = delete;
   ~TruncationGuard();

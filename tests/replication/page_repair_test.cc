@@ -2,6 +2,7 @@
 #include "common/bits.h"
 #include "format/superblock.h"
 #include "pair_fixture.h"
+#include "pool/integrity/process_slot.h"
 #include "pool/mapped/mapped_pool.h"
 #include "pool/protocol/batch_codec.h"
 
@@ -16,10 +17,7 @@ class DamagedPageTest : public PairFixture {
     PairFixture::SetUp();
     start_pair();
     REQUIRE(join_pool(url_).write_file("saved", "content"));
-    Superblock superblock;
-    REQUIRE(MappedPool::open_path(first_.path))
-        ->get_memory()
-        .try_read({}, get_writable_bytes(superblock));
+    const Superblock superblock = load_superblock(first_);
     // No host uses the descriptors of the last workers.
     const uint64_t end = to_integer(REQUIRE(superblock.compute_layout()).get_global_word(0));
     word_address_ = PoolOffset{(end / kPageSize - 1) * kPageSize};
@@ -30,6 +28,22 @@ class DamagedPageTest : public PairFixture {
   static void flip_bit(const Machine& machine, PoolOffset offset) {
     REQUIRE(MappedPool::open_path(machine.path))->get_mapped_bytes()[to_integer(offset)] ^=
         std::byte{1};
+  }
+
+  // `script` runs between the stop and the start, with the path of each replica's file.
+  void restart_pair(int signal_number, const char* script) {
+    for (Machine* machine : {&second_, &first_}) machine->server.stop_process(signal_number);
+    for (Machine* machine : {&first_, &second_}) {
+      run_shell_checked(script, {machine->path});
+      start_machine(*machine);
+    }
+  }
+
+  // Leaves `first_` with the only current file.
+  void stop_servers_around_write() {
+    second_.server.stop_process(SIGTERM);
+    REQUIRE(join_pool(url_).write_file("later", "content"));
+    first_.server.stop_process(SIGTERM);
   }
 
   Result<size_t> execute_batch(std::span<PoolOperation> batch) {
@@ -110,13 +124,6 @@ TEST_F(DamagedPageTest, SumsOfAKilledServerLocateDamage) {
 }
 
 TEST_F(DamagedPageTest, RestoredFilesWaitForTheOperatorAcrossRestarts) {
-  const auto restart_pair = [this](int signal_number, const char* script) {
-    for (Machine* machine : {&second_, &first_}) machine->server.stop_process(signal_number);
-    for (Machine* machine : {&first_, &second_}) {
-      run_shell_checked(script, {machine->path});
-      start_machine(*machine);
-    }
-  };
   restart_pair(SIGTERM, "cp -a $1 $1.old");
   wait_for_redundancy(url_);
   restart_pair(SIGTERM, "cp -a $1.old $1");
@@ -130,6 +137,71 @@ TEST_F(DamagedPageTest, RestoredFilesWaitForTheOperatorAcrossRestarts) {
   restart_pair(SIGKILL, "true");
   wait_for_redundancy(url_);
   EXPECT_EQ(REQUIRE(join_pool(url_).read_file("saved")), "content");
+}
+
+TEST_F(DamagedPageTest, FilesRestoredFromAnEarlierCrashWaitForTheOperator) {
+  restart_pair(SIGKILL, "cp $1 $1.old");
+  wait_for_redundancy(url_);
+  restart_pair(SIGKILL, "cp $1.old $1");
+  ASSERT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
+  run_poolfs_checked({"promote", url_, "--force"});
+  wait_for_redundancy(url_);
+}
+
+TEST_F(DamagedPageTest, FilesRestoredFromAnEarlierReleaseWaitForTheOperator) {
+  for (Machine* machine : {&second_, &first_}) machine->server.stop_process(SIGTERM);
+  for (Machine* machine : {&first_, &second_}) {
+    clear_features(*machine, kPageSumsFeature);
+    start_machine(*machine);
+  }
+  for (const int signal_number : {SIGKILL, SIGTERM}) {
+    ASSERT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
+    restart_pair(signal_number, "true");
+  }
+  run_poolfs_checked({"promote", url_, "--force"});
+  wait_for_redundancy(url_);
+}
+
+TEST_F(DamagedPageTest, DamagedOrTruncatedSumsFileDoesNotAffectAnIntactReplica) {
+  for (const char* script : {"shred --exact --iterations=0 --zero $1", "truncate --size=0 $1"}) {
+    SCOPED_TRACE(script);
+    second_.server.stop_process(SIGTERM);
+    run_shell_checked(script, {get_sums_path(first_)});
+    EXPECT_EQ(REQUIRE(load_word(word_address_)), Word{});
+    start_machine(second_);
+    wait_for_redundancy(url_);
+    run_poolfs_checked({"fsck", "--repair", url_});
+
+    stop_servers_around_write();
+    start_pair();
+    EXPECT_EQ(REQUIRE(join_pool(url_).read_file("later")), "content");
+  }
+}
+
+TEST_F(DamagedPageTest, DamageWithoutASumsFileIsNotPromoted) {
+  stop_servers_around_write();
+  flip_bit(first_, word_address_);
+  const std::filesystem::path moved_path = directory_.get_path() / "moved";
+  std::filesystem::rename(get_sums_path(first_), moved_path);
+  start_machine(first_);
+  start_machine(second_);
+  ASSERT_THAT(run_poolfs({"promote", url_, "--force"}).standard_error,
+              HasSubstr("no valid sums file locates the damage"));
+
+  first_.server.stop_process(SIGTERM);
+  std::filesystem::rename(moved_path, get_sums_path(first_));
+  start_machine(first_);
+  run_poolfs_checked({"promote", url_, "--force"});
+  wait_for_redundancy(url_);
+  EXPECT_EQ(REQUIRE(load_word(word_address_)), Word{});
+  EXPECT_EQ(REQUIRE(join_pool(url_).read_file("later")), "content");
+}
+
+TEST_F(DamagedPageTest, DamagedProcessSlotDoesNotPreventTheNextStart) {
+  flip_bit(first_, kProcessSlotsOffset + (kProcessSlotCount - 1) * sizeof(uint32_t));
+  stop_servers_around_write();
+  start_pair();
+  EXPECT_EQ(REQUIRE(join_pool(url_).read_file("later")), "content");
 }
 
 }  // namespace

@@ -1,5 +1,8 @@
 #pragma once
 
+#include "common/bits.h"
+#include "format/superblock.h"
+#include "pool/mapped/mapped_pool.h"
 #include "pool/remote/replicas/control_client.h"
 #include "replication_fixture.h"
 #include "stream_proxy.h"
@@ -50,6 +53,26 @@ class PairFixture : public testing::Test {
   static ReplicaStatus fetch_status(const Machine& machine) {
     return REQUIRE(ControlClient(machine.port.get_address(), derive_token_key(""), kCommandTimeout)
                        .fetch_status());
+  }
+
+  static std::filesystem::path get_sums_path(const Machine& machine) {
+    return machine.path.parent_path() / ("." + machine.path.filename().string() + ".sums");
+  }
+
+  static Superblock load_superblock(const Machine& machine) {
+    Superblock superblock;
+    REQUIRE(MappedPool::open_path(machine.path))
+        ->get_memory()
+        .try_read({}, get_writable_bytes(superblock));
+    return superblock;
+  }
+
+  static void clear_features(const Machine& machine, uint64_t features) {
+    Superblock superblock = load_superblock(machine);
+    superblock.features &= ~features;
+    superblock.checksum = compute_superblock_checksum(superblock);
+    copy_bytes(get_bytes(superblock),
+               REQUIRE(MappedPool::open_path(machine.path))->get_mapped_bytes());
   }
 
   // Waits for redundancy first.

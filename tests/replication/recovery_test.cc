@@ -331,20 +331,10 @@ TEST_F(TwoFailuresTest, ForcedPromotionRefusesToReplaceALaterTornFile) {
 }
 
 TEST_F(TwoFailuresTest, FileOfVersion11GetsTheFeatureBitWithItsFirstRole) {
-  const auto load_superblock = [](const Machine& machine) {
-    Superblock superblock;
-    REQUIRE(MappedPool::open_path(machine.path))
-        ->get_memory()
-        .try_read({}, get_writable_bytes(superblock));
-    return superblock;
-  };
   for (Machine* machine : {&first_, &second_}) {
     machine->server.stop_process(SIGTERM);
-    Superblock superblock = load_superblock(*machine);
-    superblock.features &= ~(kCheckedReplicaFeature | kPageSumsFeature);
-    superblock.checksum = compute_superblock_checksum(superblock);
-    copy_bytes(get_bytes(superblock),
-               REQUIRE(MappedPool::open_path(machine->path))->get_mapped_bytes());
+    clear_features(*machine, kCheckedReplicaFeature | kPageSumsFeature);
+    std::filesystem::remove(get_sums_path(*machine));
   }
   start_pair();
   for (const Machine* machine : {&first_, &second_}) {

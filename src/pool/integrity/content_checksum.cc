@@ -82,7 +82,8 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
       private_storage_(storage.empty() ? compute_storage_size(memory.get_size(), page_size) : 0),
       header_copy_(std::min(memory.get_size(), kMemberHeaderSize)) {
   if (storage.empty()) storage = private_storage_;
-  page_sums_ = storage.first(divide_up(memory.get_size(), page_size));
+  stored_sums_ = storage.first(divide_up(memory.get_size(), page_size));
+  page_sums_.assign(stored_sums_.begin(), stored_sums_.end());
   changed_pages_ = storage.subspan(page_sums_.size());
   update_header_copy({PoolOffset{}, header_copy_.size()});
 
@@ -99,7 +100,8 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
 
   Word word;
   if (is_maintained) memory.try_load(address, word);
-  if (!adopt_stored_sums(word, computed_sums)) std::ranges::copy(computed_sums, page_sums_.begin());
+  if (!adopt_stored_sums(word, computed_sums)) page_sums_ = std::move(computed_sums);
+  std::ranges::copy(page_sums_, stored_sums_.begin());
   sum_ = std::reduce(page_sums_.begin(), page_sums_.end());
   initial_stored_sum_ = word.tag == kValidTag ? word.value : sum_;
   if (!marks_.empty() || initial_stored_sum_ != sum_) {
@@ -112,7 +114,8 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
 bool ContentChecksum::adopt_stored_sums(const Word& word, std::span<const uint64_t> computed_sums) {
   const uint64_t changed_count = word.tag == kValidTag ? 0 : changed_pages_[0];
   if (word == Word{} || changed_count >= changed_pages_.size()) return false;
-  const std::span<const uint64_t> changed_pages = changed_pages_.subspan(1, changed_count);
+  const std::span<const uint64_t> stored_indexes = changed_pages_.subspan(1, changed_count);
+  const PageIndexes changed_pages(stored_indexes.begin(), stored_indexes.end());
   uint64_t unchanged_sum = std::reduce(page_sums_.begin(), page_sums_.end());
   for (const uint64_t index : changed_pages) {
     if (index >= page_sums_.size()) return false;
@@ -203,7 +206,7 @@ std::optional<uint64_t> ContentChecksum::find_marked_page(uint64_t mark_id) cons
 }
 
 uint64_t ContentChecksum::get_page_sum(uint64_t page_index) const {
-  return std::atomic_ref(page_sums_[page_index]).load(std::memory_order_relaxed);
+  return __atomic_load_n(&page_sums_[page_index], __ATOMIC_RELAXED);
 }
 
 uint64_t ContentChecksum::compute_page_sum(uint64_t page_index,
@@ -264,8 +267,9 @@ void ContentChecksum::store_repaired_words(PoolOffset offset, std::span<const st
 // A reader without the mutex accepts a page only if both its content and this sum are of one
 // version, so it needs no order.
 void ContentChecksum::add_to_sums(uint64_t page_index, uint64_t difference) {
-  std::atomic_ref(page_sums_[page_index])
-      .store(get_page_sum(page_index) + difference, std::memory_order_relaxed);
+  const uint64_t page_sum = get_page_sum(page_index) + difference;
+  __atomic_store_n(&page_sums_[page_index], page_sum, __ATOMIC_RELAXED);
+  stored_sums_[page_index] = page_sum;
   sum_ += difference;
 }
 

@@ -14,6 +14,7 @@
 //    damaged word.
 // 4. The process keeps a copy of the file's header as of its latest Change. The covered parts of
 //    that copy are undamaged, unless they were damaged at the start.
+// 5. Only the constructor reads the storage, so damage to it does not affect this process.
 #pragma once
 
 #include <atomic>
@@ -135,7 +136,7 @@ class ContentChecksum {
  private:
   // Calls `visit` with the Region of each covered part.
   void visit_covered_parts(Region page, const auto& visit) const;
-  // Returns false if `page_sums_` do not belong to the checksum `word`.
+  // Returns false if `stored_sums_` do not belong to the checksum `word`.
   bool adopt_stored_sums(const Word& word, std::span<const uint64_t> computed_sums);
   bool is_header_page(uint64_t page_index) const {
     return page_index * page_size_ < header_copy_.size();
@@ -154,7 +155,8 @@ class ContentChecksum {
   const std::vector<Region> covered_regions_;
   const uint64_t page_size_;
   std::vector<uint64_t> private_storage_;
-  std::span<uint64_t> page_sums_;
+  std::vector<uint64_t> page_sums_;
+  std::span<uint64_t> stored_sums_;    // The copy of `page_sums_` for the next process.
   std::span<uint64_t> changed_pages_;  // Their count, and then their indexes.
   std::map<uint64_t, uint64_t> marks_;
   PageIndexes pages_by_mark_id_;

@@ -122,6 +122,7 @@ Result<std::shared_ptr<DirtyFlag>> DirtyFlag::acquire(const MappedPool& pool, bo
   TRY(check_pool_origin(pool, identity, reference));
   auto flag = std::make_shared<DirtyFlag>(pool, std::move(file), identity, reference);
   if (!flag->is_device()) flag->slot_ = TRY(ProcessSlot::acquire(pool));
+  flag->is_exclusive_ = is_exclusive;
   TRY(flag->raise_generation());
   if (!is_exclusive) record_unreplicated_use(pool.get_memory());
   TRY(pool.sync_prefix(to_integer(kDirtyFlagOffset) + sizeof(Word)));
@@ -146,6 +147,7 @@ Result<void> DirtyFlag::raise_generation() {
       if (new_flag.tag != identity_ || get_generation(new_flag) <= get_generation(flag)) continue;
     }
     latest_value_ = new_flag.value;
+    if (slot_ && is_exclusive_) slot_->clear_other_slots();
     // If the kernel lacks the memory for the lock, the next period extends it.
     if (slot_) std::ignore = slot_->publish_generation(get_generation(new_flag));
     return raise_trailer(memory, trailer_reference_, new_flag);
@@ -188,6 +190,10 @@ std::vector<PoolOperation> make_trailer_stores(uint64_t pool_size, PoolOffset of
 bool is_dirty_flag_set(const MappedPool& pool) {
   Word flag;
   return pool.get_memory().try_load(kDirtyFlagOffset, flag) && (flag.value & kInUse) != 0;
+}
+
+uint64_t load_dirty_generation(const MappedPool& pool) {
+  return get_generation(pool.get_memory().load_word(kDirtyFlagOffset).value_or(Word{}));
 }
 
 Result<void> check_dirty_flag(const MappedPool& pool) {

@@ -77,6 +77,7 @@ class DirtyFlag {
   const FileDescriptor file_;          // An open file description of its own, for the lock.
   const uint64_t identity_;            // The tag of the flag.
   std::unique_ptr<ProcessSlot> slot_;  // Null for a device, or if all slots were taken.
+  bool is_exclusive_ = false;
   const Word trailer_reference_;
   std::atomic<uint64_t> latest_value_ = 0;  // 0 until this holder has set the flag.
   std::atomic<uint64_t> renewed_period_ = 0;
@@ -90,6 +91,8 @@ std::vector<PoolOperation> make_trailer_stores(uint64_t pool_size, PoolOffset of
 
 // True if the pool is in use, or its latest holder has not released the flag.
 bool is_dirty_flag_set(const MappedPool& pool);
+// Each holder raises the result before its first store.
+uint64_t load_dirty_generation(const MappedPool& pool);
 
 // Fails with EUCLEAN, and names the cause and the remedy, if the pool was in use when it was copied
 // or when its machine stopped.

@@ -7,13 +7,20 @@
 
 #include "pool/integrity/content_checksum.h"
 #include "pool/integrity/dirty_flag.h"
+#include "pool/integrity/replica_record.h"
 
 namespace poolfs {
 namespace {
 
-// Any other stop time is the ctime of the replica's file in nanoseconds, which no program can set.
-constexpr uint64_t kRestoredStopTime = 0;
-constexpr uint64_t kRunningStopTime = 1;
+constexpr uint64_t kAbsentStopTime = 0;
+constexpr uint64_t kRestoredStopTime = 1;
+// With this bit, the other bits are a generation that the replica's dirty flag has reached. Any
+// other stop time is the ctime of the replica's file in nanoseconds, which no program can set.
+constexpr uint64_t kRunningBit = uint64_t{1} << 63;
+
+uint64_t make_running_stop_time(const MappedPool& replica) {
+  return kRunningBit | load_dirty_generation(replica);
+}
 
 Result<struct stat> load_file_status(const FileDescriptor& file, const std::string& path) {
   struct stat status {};
@@ -55,20 +62,28 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
   auto sums =
       std::make_unique<PageSumsFile>(replica, std::span(static_cast<uint64_t*>(address), count));
 
-  // The dirty flag of a file whose server was killed identifies that file.
+  // The dirty flag of a file whose server was killed identifies that file. A copy from an earlier
+  // run has a lower generation.
   uint64_t& stop_time = sums->get_stop_time();
-  const bool is_unchanged = stop_time == kRunningStopTime
-                                ? is_dirty_flag_set(replica)
+  const uint64_t running_stop_time = make_running_stop_time(replica);
+  const bool is_unchanged = (stop_time & kRunningBit) != 0
+                                ? is_dirty_flag_set(replica) && stop_time <= running_stop_time
                                 : stop_time == get_change_time(replica_status);
-  stop_time = is_unchanged || !is_expected ? kRunningStopTime : kRestoredStopTime;
+  // A replica without the feature bit, but with a record, is a copy from before an upgrade.
+  const bool is_former_replica =
+      stop_time != kAbsentStopTime &&
+      load_replica_record(replica.get_memory()).state != FileState::kUnreplicated;
+  sums->is_replica_restored_ = !is_unchanged && (is_expected || is_former_replica);
+  stop_time = sums->is_replica_restored_ ? kRestoredStopTime : running_stop_time;
   return sums;
 }
 
 PageSumsFile::~PageSumsFile() { munmap(mapping_.data(), mapping_.size_bytes()); }
 
-bool PageSumsFile::is_replica_restored() const { return get_stop_time() == kRestoredStopTime; }
-
-void PageSumsFile::confirm_replica() { get_stop_time() = kRunningStopTime; }
+void PageSumsFile::confirm_replica() {
+  is_replica_restored_ = false;
+  get_stop_time() = make_running_stop_time(replica_);
+}
 
 Result<void> PageSumsFile::record_stop() {
   if (!is_replica_restored()) {

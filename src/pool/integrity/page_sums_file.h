@@ -21,11 +21,13 @@ class PageSumsFile {
   PageSumsFile& operator=(const PageSumsFile&) = delete;
   ~PageSumsFile();
 
+  std::span<const std::byte> get_mapped_bytes() const { return std::as_bytes(mapping_); }
   // For the ContentChecksum.
   std::span<uint64_t> get_storage() const { return mapping_.subspan(1); }
   // True if the replica's file is not the one that its latest server has left. Later processes see
   // that too, until one calls confirm_replica().
-  bool is_replica_restored() const;
+  bool is_replica_restored() const { return is_replica_restored_; }
+  // Precedes the first change of the replica's content by this process.
   void confirm_replica();
   // Follows the last store to the replica's file.
   Result<void> record_stop();
@@ -35,6 +37,7 @@ class PageSumsFile {
 
   const MappedPool& replica_;
   const std::span<uint64_t> mapping_;
+  bool is_replica_restored_ = false;
 };
 
 }  // namespace poolfs

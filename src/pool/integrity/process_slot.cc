@@ -99,6 +99,13 @@ ProcessSlot::~ProcessSlot() {
 
 bool ProcessSlot::is_intact() const { return get_slot(pool_, index_) == thread_id_; }
 
+// The slots of a copy that is being written over the file must stay (invariant 1).
+void ProcessSlot::clear_other_slots() const {
+  for (uint32_t index = 0; index < kProcessSlotCount; ++index) {
+    if (index != index_ && get_slot(pool_, index) != 0 && is_intact()) get_slot(pool_, index) = 0;
+  }
+}
+
 Result<void> ProcessSlot::publish_generation(uint64_t generation) const {
   // Overlapping locks of one owner merge, so a concurrent call cannot shorten the range.
   struct flock lock = make_slot_lock(F_WRLCK, index_, generation);

@@ -35,9 +35,11 @@ class ProcessSlot {
   ProcessSlot& operator=(const ProcessSlot&) = delete;
   ~ProcessSlot();
 
-  // These three are thread-safe.
+  // These four are thread-safe.
   bool is_intact() const;
   Result<void> publish_generation(uint64_t generation) const;
+  // Repairs damage, which would look like a copy. No other process may hold a slot.
+  void clear_other_slots() const;
   // Keeps the kernel from changing the slot, which now belongs to a copy that may have the same ID.
   void unregister_futex();
 

@@ -178,6 +178,16 @@ Result<std::pair<std::string, Promotion>> plan_promotion(const MemberReport& mem
     }
     promotion.max_term = std::max<uint64_t>(promotion.max_term, status->record.term);
   }
+  // A promotion would serve the unknown pages, and copy them over the partner's intact ones.
+  if (target.status->checksum_state == ChecksumState::kDamaged &&
+      target.status->damaged_page_count == 0) {
+    return make_error(
+        EUCLEAN,
+        "the file of {} has a wrong checksum, and no valid sums file locates the "
+        "damage; stop its server, and put its `.NAME.sums` back, or accept the damage "
+        "with `poolfs fsck --accept --force`, or remove the file to discard its changes",
+        target.address);
+  }
   if (const Result<void> check = check_latest(member, latest); !check && !is_forced) {
     return make_error(check.error().code,
                       "{}; if no other copy is running or later, --force promotes {}",
