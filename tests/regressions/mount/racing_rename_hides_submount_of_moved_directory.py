@@ -22,11 +22,12 @@ def check_round(first, second, name):
     write_file(f"{first}/{name}/scratch/file", b"")
     mount_tmpfs(f"{first}/{name}/scratch")
     os.chdir(f"{first}/{name}")
-    for _ in range(RENAME_COUNT):
-        publish_directory(first, "first", "current")
     source, target = f"{second}/{name}", f"{second}/archive/{name}"
     if failure := check_remote_renames(source, target, f"{first}/{name}/scratch"):
         return failure
+    # No other call on `first` may come between these renames and the listing.
+    for _ in range(RENAME_COUNT):
+        publish_directory(first, "first", "current")
     os.rename(source, target)
     path = f"{first}/archive/{name}"
     names = os.listdir(f"{path}/scratch")
