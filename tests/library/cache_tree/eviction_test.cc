@@ -274,6 +274,23 @@ TEST_P(BackgroundEvictionTest, WriteIsDelayedOnlyWhileItsHostHasABacklog) {
   EXPECT_TRUE(wait_until([&] { return measure_write_delay().count() == 0; }));
 }
 
+TEST_P(BackgroundEvictionTest, WriteIsDelayedWhileItsHostEvictsFromAPoolThatItHasNearlyFilled) {
+  create_tree("cache", kPoolSize);
+  host_ = pool_->join_mapped_host({.environment = &environment_});
+  const Usage blocks = REQUIRE(first_->get_space_usage({})).data_blocks;
+  const size_t entry_count = (blocks.capacity * 97 / 100 - blocks.used) * kBlockSize / kEntrySize;
+  bool has_published = false;
+  std::atomic<bool> was_delayed = false;
+  environment_.set_hook([&] {
+    if (!std::exchange(has_published, true))
+      return run_in_other_thread([&] { publish_entries(host_, "cache", entry_count); });
+    was_delayed = was_delayed || measure_write_delay().count() > 0;
+  });
+  EXPECT_TRUE(wait_until([&] { return was_delayed.load(); }));
+  environment_.set_hook({});
+  EXPECT_TRUE(wait_until([&] { return measure_write_delay().count() == 0; }));
+}
+
 TEST_P(BackgroundEvictionTest, WriteIsNotDelayedForTheExcessOfAnotherHost) {
   size_t write_count = 0;
   evict_excess(first_, [&] {
