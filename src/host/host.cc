@@ -18,8 +18,8 @@ constexpr uint32_t kMinHazardCount = 16;
 // host is recovering looks live, and is free soon afterwards.
 constexpr std::chrono::milliseconds kRecordWait{100};
 constexpr int kMaxRecordWaitCount = 50;
-// One of them is set in each incarnation of the versions up to 1.1, and in no other.
-constexpr uint64_t kOlderVersionBits = 3;
+// One of them is set in each incarnation of the versions up to 1.2, and in no other.
+constexpr uint64_t kOlderVersionBits = 7;
 
 // Declares dead every host whose process on this machine is gone.
 Result<void> declare_gone_hosts(ReconnectingConnection& connection) {
@@ -36,7 +36,7 @@ Result<void> declare_gone_hosts(ReconnectingConnection& connection) {
 }
 
 // Refuses to join beside an older host. Version 1.0 caches names that this host renames without
-// waiting, and version 1.1 commits without path guards.
+// waiting, version 1.1 commits without path guards, and version 1.2 ignores mount marks.
 Result<void> check_host_versions(ReconnectingConnection& connection,
                                  std::span<const HostWords> hosts) {
   const auto older_host = std::ranges::find_if(hosts, [](const HostWords& words) {
@@ -83,7 +83,7 @@ Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, Ho
                                           const Word& word, std::string_view description) {
   Environment& environment = connection.get_pool_context().environment;
   const uint64_t incarnation =
-      (extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 4) &
+      (extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 8) &
       ~kOlderVersionBits;
   // Lock the state file before claiming the record. After a crash at any later point, other
   // processes find the file unlocked, which proves that the record's owner is gone.

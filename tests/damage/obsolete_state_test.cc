@@ -32,7 +32,7 @@ TEST(ObsoleteStateTest, NameLeaseFlagAndWordAreIgnored) {
   EXPECT_THAT(REQUIRE(check_pool(pool)).errors, testing::IsEmpty());
 }
 
-void expect_refusal_until_fence(uint64_t incarnation) {
+void expect_refusal_until_fence(uint64_t incarnation, uint64_t missing_feature) {
   for (const HostState state : {HostState::kLive, HostState::kExpired}) {
     const auto pool = std::make_shared<BufferPool>(make_sample_pool());
     ManualEnvironment environment;
@@ -43,23 +43,28 @@ void expect_refusal_until_fence(uint64_t incarnation) {
     editor.get_value(editor.get_layout().get_host_word(HostIndex{index})) =
         HostRecord{.state = state, .incarnation = incarnation}.encode();
     auto& superblock = editor.get_object<Superblock>(PoolOffset{0});
-    superblock.features &= ~kPathGuardFeature;
+    superblock.features &= ~missing_feature;
     superblock.checksum = compute_superblock_checksum(superblock);
     const auto refusal = join_pool();
     ASSERT_ERRNO(refusal, EBUSY);
     EXPECT_THAT(refusal.error().message,
                 testing::HasSubstr(fmt::format("host {} runs an older version", index)));
+    EXPECT_EQ(superblock.features & missing_feature, 0);
     ASSERT_OK(fence_host(pool, index, {.is_powered_off = true}, environment));
     EXPECT_OK(join_pool());
   }
 }
 
 TEST(ObsoleteStateTest, JoinIsRefusedUntilAHostWithNameLeasesIsFenced) {
-  expect_refusal_until_fence(7);
+  expect_refusal_until_fence(7, kPathGuardFeature);
 }
 
 TEST(ObsoleteStateTest, JoinIsRefusedUntilAHostWithoutPathGuardsIsFenced) {
-  expect_refusal_until_fence(6);
+  expect_refusal_until_fence(6, kPathGuardFeature);
+}
+
+TEST(ObsoleteStateTest, JoinIsRefusedUntilAHostWithoutMountMarksIsFenced) {
+  expect_refusal_until_fence(4, kMountMarkFeature);
 }
 
 }  // namespace
