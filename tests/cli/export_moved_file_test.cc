@@ -20,7 +20,8 @@ using testing::UnorderedElementsAre;
 class ExportMovedFileTest : public testing::Test {
  protected:
   // Calls `change_files` before the export first reads the file at `path`, and imports the stream.
-  void copy_pool_beside(const std::string& path, const std::function<void()>& change_files) {
+  void copy_pool_beside(const std::string& path, const std::function<void()>& change_files,
+                        size_t omission_count = 0) {
     const uint32_t serial_number = REQUIRE(source_.get_attributes(path)).serial_number;
     const PoolOffset times_offset =
         REQUIRE(attach_pool(source_pool_.open(), get_system_environment()))
@@ -32,11 +33,14 @@ class ExportMovedFileTest : public testing::Test {
         return operation.offset == times_offset && operation.kind == PoolOperation::Kind::kLoad;
       });
       if (reads_times && --remaining_count == 0) change_files();
+      if (lseek(stream_.get(), 0, SEEK_CUR) > 0 && after_first_write_)
+        std::exchange(after_first_write_, nullptr)();
     };
     const auto exporter = REQUIRE(
         FileSystem::join(std::make_shared<InterceptedPool>(source_pool_.open(), intercept_batch),
                          {.has_maintenance_thread = false}));
-    EXPECT_THAT(REQUIRE(export_pool(*exporter, stream_.get(), false)).omissions, ElementsAre());
+    EXPECT_THAT(REQUIRE(export_pool(*exporter, stream_.get(), false)).omissions,
+                testing::SizeIs(omission_count));
     EXPECT_LE(remaining_count, 0);
     import_stream();
   }
@@ -48,11 +52,24 @@ class ExportMovedFileTest : public testing::Test {
     EXPECT_THAT(REQUIRE(import_pool(*importer, *restorer, stream_.get())).omissions, ElementsAre());
   }
 
+  std::vector<std::string> list_repeated_paths() const {
+    lseek(stream_.get(), 0, SEEK_SET);
+    ArchiveReader reader = REQUIRE(ArchiveReader::open(stream_.get()));
+    std::vector<std::string> paths;
+    while (true) {
+      const ArchiveEntry entry = REQUIRE(reader.read_entry());
+      if (entry.is_trailer) return paths;
+      if (entry.has_repeated_path) paths.push_back(entry.path);
+    }
+  }
+
   const TestPool source_pool_{Backend::kMapped, {}};
   const TestPool target_pool_{Backend::kMapped, {}};
   const TestHost source_ = source_pool_.join_mapped_host();
   const TestHost target_ = target_pool_.join_mapped_host();
   const FileDescriptor stream_{memfd_create("stream", MFD_CLOEXEC)};
+  // Called once the stream has its first block. The pool may then have only one file.
+  std::function<void()> after_first_write_;
 };
 
 TEST_F(ExportMovedFileTest, FollowsFileIntoNewDirectories) {
@@ -65,6 +82,42 @@ TEST_F(ExportMovedFileTest, FollowsFileIntoNewDirectories) {
   });
   EXPECT_THAT(REQUIRE(target_.list_names("")), ElementsAre("new"));
   EXPECT_EQ(REQUIRE(target_.read_file("new/inner/final")), "new");
+  EXPECT_THAT(list_repeated_paths(), ElementsAre());
+}
+
+class RecreatedDirectoryTest : public ExportMovedFileTest {
+ protected:
+  // Replaces `output` by a new directory with `mode`, and moves a written file to `path`.
+  void copy_pool_beside_move(const std::string& path, uint32_t mode, size_t omission_count) {
+    REQUIRE(source_.make_directory("output"));
+    REQUIRE(source_.set_attributes("output", {.mode = 0755}));
+    REQUIRE(source_.write_file("output/taken", "earlier"));
+    REQUIRE(source_.write_file("draft", "old"));
+    const auto change_files = [&] {
+      REQUIRE(source_.rename("output", "previous"));
+      for (const char* directory : {"output", "output/inner"})
+        REQUIRE(source_.make_directory(directory));
+      REQUIRE(source_.set_attributes("output", {.mode = mode}));
+      REQUIRE(source_.rename("draft", path));
+      REQUIRE(source_.write_file(path, "new"));
+    };
+    copy_pool_beside("draft", change_files, omission_count);
+    EXPECT_EQ(REQUIRE(target_.read_file("output/taken")), "earlier");
+  }
+};
+
+TEST_F(RecreatedDirectoryTest, ExportsFileUnderFreeName) {
+  copy_pool_beside_move("output/inner/final", 0755, /*omission_count=*/0);
+  EXPECT_EQ(REQUIRE(target_.read_file("output/inner/final")), "new");
+}
+
+TEST_F(RecreatedDirectoryTest, ReportsFileWhoseNameIsTaken) {
+  copy_pool_beside_move("output/taken", 0755, /*omission_count=*/1);
+}
+
+TEST_F(RecreatedDirectoryTest, ReportsFileThatWouldBecomeAccessible) {
+  copy_pool_beside_move("output/secret", 0700, /*omission_count=*/1);
+  EXPECT_THAT(REQUIRE(target_.list_names("output")), ElementsAre("taken"));
 }
 
 TEST_F(ExportMovedFileTest, RestoredModificationTimeHidesNoWrite) {
@@ -93,6 +146,31 @@ TEST_F(ExportMovedFileTest, FollowsChainOfRotatedLogs) {
     EXPECT_EQ(REQUIRE(target_.read_file(get_name(index + 1))), std::to_string(index));
 }
 
+TEST_F(ExportMovedFileTest, FollowsDisplacedLogWithNewLink) {
+  for (const std::string name : {"log", "log.1"}) {
+    REQUIRE(source_.write_file(name, name));
+    REQUIRE(source_.link(name, "archived-" + name));
+  }
+  copy_pool_beside("log", [&] {
+    REQUIRE(source_.write_file("log", "written"));
+    REQUIRE(source_.link("log.1", "new-link"));
+    REQUIRE(source_.rename("log.1", "log.2"));
+    REQUIRE(source_.rename("log", "log.1"));
+  });
+  EXPECT_EQ(REQUIRE(target_.read_file("log.1")), "written");
+  EXPECT_EQ(REQUIRE(target_.read_file("log.2")), "log.1");
+}
+
+// A file that moves between the listings is listed under two names too, and has one link.
+TEST_F(ExportMovedFileTest, ExportsFileOnceThatMovesBackToListedName) {
+  REQUIRE(source_.write_file("first", std::string(256 << 10, 'x')));
+  REQUIRE(source_.link("first", "second"));
+  after_first_write_ = [&] { REQUIRE(source_.rename("first", "second")); };
+  copy_pool_beside("first", [&] { REQUIRE(source_->unlink({}, kRootInode, "second")); });
+  EXPECT_FALSE(after_first_write_);
+  EXPECT_THAT(REQUIRE(target_.list_names("")), ElementsAre("first"));
+}
+
 TEST_F(ExportMovedFileTest, KeepsRenamedHardLinkOfWrittenFile) {
   REQUIRE(source_.write_file("first", "old"));
   REQUIRE(source_.link("first", "second"));
@@ -103,6 +181,23 @@ TEST_F(ExportMovedFileTest, KeepsRenamedHardLinkOfWrittenFile) {
   EXPECT_THAT(REQUIRE(target_.list_names("")), UnorderedElementsAre("first", "renamed"));
   EXPECT_EQ(REQUIRE(target_.read_file("first")), "new");
   EXPECT_EQ(REQUIRE(target_.get_attributes("first")).link_count, 2);
+  EXPECT_THAT(list_repeated_paths(), ElementsAre("./first"));
+}
+
+// Version 1.2 ignores the record of a repeated path, as this version ignores a renamed record.
+TEST_F(ExportMovedFileTest, ReaderThatIgnoresRepeatedPathRefusesEntry) {
+  ArchiveWriter writer = REQUIRE(ArchiveWriter::open(stream_.get()));
+  REQUIRE(writer.write_entry({.path = "./log",
+                              .attributes = {.mode = S_IFREG | 0644},
+                              .has_repeated_path = true,
+                              .is_trailer = true}));
+  std::string bytes(4096, '\0');
+  ASSERT_GT(pread(stream_.get(), bytes.data(), bytes.size(), 0), 0);
+  const size_t key_offset = bytes.find("repeated_path");
+  ASSERT_NE(key_offset, std::string::npos);
+  ASSERT_EQ(pwrite(stream_.get(), "x", 1, static_cast<off_t>(key_offset)), 1);
+  lseek(stream_.get(), 0, SEEK_SET);
+  EXPECT_FALSE(REQUIRE(ArchiveReader::open(stream_.get())).read_entry());
 }
 
 // The earlier entry of each path takes longer to import than the later one.

@@ -31,10 +31,12 @@ Result<void> FileExporter::export_listed_names(const std::vector<SourceName>& li
     return {};
   }));
   if (!is_readable) return {};
+  const InodeNumber written_inode =
+      written_names.empty() ? InodeNumber{} : listed_names.front().child->inode;
   for (const SourceName& name : names) {
     if (written_names.contains(name.child)) continue;
     stream_.assign_name(name, InodeNumber{});
-    TRY(run_or_omit({&name, 1}, [&] { return export_current_file(name); }));
+    TRY(run_or_omit({&name, 1}, [&] { return export_current_file(name, written_inode); }));
   }
   return {};
 }
@@ -84,14 +86,16 @@ Result<std::vector<SourceName>> FileExporter::export_listed_inode(std::vector<So
   return export_resolved_names(TRY(resolve_names(names)), /*min_name_count=*/1);
 }
 
-Result<void> FileExporter::export_current_file(const SourceName& name) {
+// Skips `written_inode`, which may have moved back to `name` since its export under another name.
+Result<void> FileExporter::export_current_file(const SourceName& name, InodeNumber written_inode) {
   InodeNumber vanished_inode{};
   for (size_t attempt_count = 0; attempt_count < kMaxReadAttemptCount;) {
     const Result<NamedInode> found = look_up_name(name);
     if (has_vanished(found)) return {};
     const ResolvedName resolved{name, TRY(found)};
     const Attributes& attributes = resolved.target.attributes;
-    if (S_ISDIR(attributes.mode) || S_ISSOCK(attributes.mode)) return {};
+    if (S_ISDIR(attributes.mode) || S_ISSOCK(attributes.mode) || attributes.inode == written_inode)
+      return {};
     if (attributes.inode == vanished_inode) return make_error(ESTALE);
     const auto written_names = export_resolved_names({&resolved, 1}, /*min_name_count=*/1);
     if (has_vanished(written_names)) {

@@ -39,7 +39,7 @@ class FileExporter {
   Result<bool> run_or_omit(std::span<const SourceName> names,
                            const std::function<Result<void>()>& step);
   Result<std::vector<SourceName>> export_listed_inode(std::vector<SourceName>& names);
-  Result<void> export_current_file(const SourceName& name);
+  Result<void> export_current_file(const SourceName& name, InodeNumber written_inode);
   Result<void> omit_base_paths(std::vector<SourceName>& names);
   Result<NamedInode> look_up_name(const SourceName& name);
   Result<std::vector<ResolvedName>> resolve_names(std::span<const SourceName> names);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <set>
 
 #include "common/thread/parallel_tasks.h"
 
@@ -16,8 +17,20 @@ struct MovedFile {
   std::string old_path;
   uint32_t required_name_count = 0;  // The lowest link count that has been seen.
   uint32_t link_count = 0;           // The latest one.
+  bool is_searched = false;          // A round has searched for its names.
   std::vector<SourceName> names{};   // Those that this round's listings have found.
 };
+
+// True if a file has the same permissions and is evicted by the same rules in both directories.
+bool can_merge_directories(const ArchiveEntry& first, const ArchiveEntry& second) {
+  const auto get_properties = [](const ArchiveEntry& entry) {
+    const Attributes& attributes = entry.attributes;
+    return std::tuple(attributes.mode, attributes.uid, attributes.gid, attributes.cache_tree,
+                      bool{attributes.is_independent}, bool{attributes.is_sealed},
+                      entry.extended_attributes);
+  };
+  return get_properties(first) == get_properties(second);
+}
 
 class MovedFileExporter {
  public:
@@ -26,15 +39,17 @@ class MovedFileExporter {
       : file_system_(file_system), source_(source), stream_(stream), exporter_(exporter) {}
 
   Result<void> export_all() {
-    TRY(update_files(/*is_first_round=*/true));
+    TRY(update_files());
     for (int round = 0; round < kMaxRoundCount && !files_.empty(); ++round) {
       TRY(find_names());
       for (auto file = files_.begin(); file != files_.end();) {
-        const std::vector<SourceName> names = std::exchange(file->second.names, {});
+        const std::vector<SourceName> names =
+            select_usable_names(file->first, std::exchange(file->second.names, {}));
+        file->second.is_searched = true;
         const bool is_omitted = !names.empty() && !TRY(export_file(names));
         file = is_omitted ? files_.erase(file) : std::next(file);
       }
-      TRY(update_files(/*is_first_round=*/false));
+      TRY(update_files());
     }
     for (const auto& [inode, file] : files_) {
       stream_.add_omission(
@@ -46,20 +61,20 @@ class MovedFileExporter {
 
  private:
   // Adds the files that have lost a name, and removes those that lack none.
-  Result<void> update_files(bool is_first_round) {
+  Result<void> update_files() {
     for (auto& [inode, path] : stream_.take_displaced_inodes()) {
       if (const LinkedInode* scanned = source_.find_scanned_inode(inode))
         files_.try_emplace(inode,
                            MovedFile{std::move(path), scanned->name_count, scanned->name_count});
     }
     for (auto file = files_.begin(); file != files_.end();) {
-      const bool is_complete = TRY(has_all_names(file->first, file->second, is_first_round));
+      const bool is_complete = TRY(has_all_names(file->first, file->second));
       file = is_complete ? files_.erase(file) : std::next(file);
     }
     return {};
   }
 
-  Result<bool> has_all_names(InodeNumber inode, MovedFile& file, bool is_first_round) {
+  Result<bool> has_all_names(InodeNumber inode, MovedFile& file) {
     const uint32_t name_count = stream_.count_names(inode);
     if (name_count >= file.required_name_count) return true;
     const Result<Attributes> current = file_system_.get_attributes({}, inode);
@@ -72,7 +87,7 @@ class MovedFileExporter {
     const bool has_new_link = link_count > std::exchange(file.link_count, link_count);
     file.required_name_count = std::min(file.required_name_count, link_count);
     return name_count >= file.required_name_count ||
-           (name_count > 0 && has_new_link && !is_first_round);
+           (name_count > 0 && has_new_link && file.is_searched);
   }
 
   // Lists the directories of the stream again, and the new ones below them.
@@ -104,8 +119,7 @@ class MovedFileExporter {
         if (source_.get_name_count(child.inode) == 0) TRY(add_new_directory({&directory, &child}));
       } else if (const auto file = files_.find(child.inode); file != files_.end()) {
         const std::lock_guard lock(mutex_);
-        if (!is_directory(stream_.find_inode({&directory, &child})))
-          file->second.names.push_back({&directory, &children_.emplace_back(child)});
+        file->second.names.push_back({&directory, &children_.emplace_back(child)});
       }
     }
     return {};
@@ -115,19 +129,44 @@ class MovedFileExporter {
     return source_.directories.contains(inode) || new_directories_.contains(inode);
   }
 
-  // Skips a directory whose path the stream has already, and the root of a new cache tree.
+  // A file replaces no directory, and a file of a merged directory replaces no other file.
+  std::vector<SourceName> select_usable_names(InodeNumber inode,
+                                              std::vector<SourceName> names) const {
+    std::set<LinkName> stream_names;
+    std::erase_if(names, [&](const SourceName& name) {
+      const InodeNumber stream_inode = stream_.find_inode(name);
+      const bool is_other_inode = stream_inode != InodeNumber{} && stream_inode != inode;
+      return is_directory(stream_inode) ||
+             (is_other_inode && name.directory->merge_target != nullptr) ||
+             !stream_names.insert(name.get_stream_name()).second;
+    });
+    return names;
+  }
+
+  // Skips the root of a new cache tree, and a directory whose path the stream has already, unless
+  // it can be merged with the listed directory of that path.
   Result<void> add_new_directory(const SourceName& name) {
-    if (stream_.find_inode(name) != InodeNumber{}) return {};
+    const InodeNumber stream_inode = stream_.find_inode(name);
+    const auto listed = source_.directories.find(stream_inode);
+    const SourceDirectory* merge_target =
+        listed != source_.directories.end() ? &listed->second : nullptr;
+    if (stream_inode != InodeNumber{} && merge_target == nullptr) return {};
     const Result<Attributes> attributes = file_system_.get_attributes({}, name.child->inode);
     if (has_vanished(attributes) || is_corruption(attributes)) return {};
     ArchiveEntry entry{.path = name.get_path(), .attributes = TRY(attributes)};
     if (entry.attributes.cache_tree != name.directory->entry.attributes.cache_tree) return {};
     TRY(export_extended_attributes(file_system_, entry));
+    if (merge_target != nullptr && !can_merge_directories(entry, merge_target->entry)) return {};
     const std::lock_guard lock(mutex_);
+    // Another thread may have found this path in a directory that is merged with the parent.
+    if (stream_.find_inode(name) != stream_inode) return {};
     const auto [directory, is_new] = new_directories_.try_emplace(
-        name.child->inode, NewDirectory{{.entry = std::move(entry), .parent = name.get_parent()}});
+        name.child->inode, NewDirectory{.source = {.entry = std::move(entry),
+                                                   .parent = name.get_parent(),
+                                                   .merge_target = merge_target},
+                                        .is_written = merge_target != nullptr});
     if (!is_new) return {};
-    stream_.assign_name(name, name.child->inode);
+    if (merge_target == nullptr) stream_.assign_name(name, name.child->inode);
     next_level_.push_back(&directory->second.source);
     return {};
   }

@@ -13,6 +13,8 @@ struct SourceDirectory {
   InodeNumber parent{};
   bool has_base_path = false;              // The base image has this directory at the same path.
   std::vector<DirectoryEntry> children{};  // Sorted by name.
+  // Another directory that the stream has at this path, and that receives the files of this one.
+  const SourceDirectory* merge_target = nullptr;
 };
 
 // A tree of directories. Each inode that exists throughout collect_names() is in it, under a name

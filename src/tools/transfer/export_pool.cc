@@ -42,6 +42,7 @@ Result<ExportReport> export_pool(FileSystem& file_system, int descriptor, bool i
   TRY(run_parallel_tasks(groups.size(), thread_count, [&](size_t index) {
     return exporter.export_listed_names(groups[index]);
   }));
+  stream.finish_listed_files();
   TRY(export_moved_files(file_system, source, stream, exporter));
   // The root never vanishes, so the loss of the pool is an error here at the latest.
   return stream.write_trailer(TRY(file_system.get_attributes({}, kRootInode)));

@@ -13,6 +13,8 @@ Result<void> ExportStream::write_directory(const ArchiveEntry& entry) {
 }
 
 Result<void> ExportStream::write_file(ArchiveEntry& entry, std::span<const SourceName> names) {
+  const auto is_taken = [&](const SourceName& name) { return find_inode(name) != InodeNumber{}; };
+  entry.has_repeated_path = has_listed_files_ && std::ranges::any_of(names, is_taken);
   for (const SourceName& name : names) assign_name(name, entry.attributes.inode);
   if (!S_ISCHR(entry.attributes.mode) && !S_ISBLK(entry.attributes.mode))
     entry.attributes.device = 0;
@@ -56,7 +58,7 @@ void ExportStream::assign_name(const SourceName& name, InodeNumber inode) {
   const std::lock_guard lock(mutex_);
   const InodeNumber previous_inode = find_inode_locked(name);
   if (previous_inode == inode) return;
-  changed_names_[{name.get_parent(), name.child->name}] = inode;
+  changed_names_[name.get_stream_name()] = inode;
   if (inode != InodeNumber{}) ++name_count_changes_[inode];
   if (previous_inode == InodeNumber{}) return;
   --name_count_changes_[previous_inode];
@@ -70,10 +72,10 @@ InodeNumber ExportStream::find_inode(const SourceName& name) const {
 
 InodeNumber ExportStream::find_inode_locked(const SourceName& name) const {
   if (!changed_names_.empty()) {
-    const auto changed = changed_names_.find({name.get_parent(), name.child->name});
+    const auto changed = changed_names_.find(name.get_stream_name());
     if (changed != changed_names_.end()) return changed->second;
   }
-  const std::vector<DirectoryEntry>& children = name.directory->children;
+  const std::vector<DirectoryEntry>& children = name.get_stream_directory().children;
   const auto listed =
       std::ranges::lower_bound(children, name.child->name, {}, &DirectoryEntry::name);
   return listed != children.end() && listed->name == name.child->name ? listed->inode

@@ -17,6 +17,13 @@ struct SourceName {
 
   InodeNumber get_parent() const { return directory->entry.attributes.inode; }
   std::string get_path() const { return directory->entry.path + '/' + child->name; }
+  // The directory that the stream has at the path of `directory`.
+  const SourceDirectory& get_stream_directory() const {
+    return directory->merge_target != nullptr ? *directory->merge_target : *directory;
+  }
+  LinkName get_stream_name() const {
+    return {get_stream_directory().entry.attributes.inode, child->name};
+  }
 };
 
 // Thread-safe. A name of `source` counts for its listed inode until that changes here, also if the
@@ -29,6 +36,8 @@ class ExportStream {
   Result<void> write_directory(const ArchiveEntry& entry);
   // Replaces any earlier entries for `names`, which are hard links.
   Result<void> write_file(ArchiveEntry& entry, std::span<const SourceName> names);
+  // States that each name of `source` has been exported. No other call may be running.
+  void finish_listed_files() { has_listed_files_ = true; }
   Result<ExportReport> write_trailer(const Attributes& root);
   bool has_failed() const;
 
@@ -47,6 +56,7 @@ class ExportStream {
   InodeNumber find_inode_locked(const SourceName& name) const;
 
   const SourceNames& source_;
+  bool has_listed_files_ = false;
   mutable std::mutex mutex_;  // Guards the members below.
   ArchiveWriter writer_;
   ExportReport report_;
