@@ -143,6 +143,14 @@ Result<std::filesystem::path> seal_path(ImagePlan& plan, const std::string& path
   if (result) return path;
   const auto image_path = find_image_path(plan, path);
   if (!image_path) return make_error(result.error().code, "cannot seal {}", result.error().message);
+  // A trailing slash gives an empty last component.
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& component : std::filesystem::path(path)) {
+    if (const auto link_path = find_link_path(plan, prefix))
+      return make_error(ENOTDIR, "cannot seal {}: {} is a symbolic link", path,
+                        link_path->native());
+    prefix /= component;
+  }
   TRY(plan.seal_subtree(*image_path));
   const auto link_path = find_link_path(plan, path);
   if (link_path) TRY(plan.seal_subtree(*link_path));

@@ -104,6 +104,18 @@ TEST_F(ImageBuilderTest, RefusesSealOutsideTheImage) {
   EXPECT_EQ(scan_source({"../usr"}).error().code, ENOENT);
 }
 
+TEST_F(ImageBuilderTest, RefusesSourcePathThroughSymbolicLink) {
+  run_in_source("mkdir -p usr/lib/gcc; ln -s usr/lib lib");
+  const std::string source = get_source();
+  EXPECT_OK(scan_source({source + "/lib"}));
+  EXPECT_OK(scan_source({source + "/usr/lib/"}));
+  for (const char* path : {"/lib/", "/lib/.", "/lib/gcc"}) {
+    const auto plan = scan_source({source + path});
+    ASSERT_FALSE(plan) << path;
+    EXPECT_THAT(plan.error().message, HasSubstr("lib is a symbolic link"));
+  }
+}
+
 TEST_F(ImageBuilderTest, FailsIfSourceFileChangesAfterTheScan) {
   for (const char* change :
        {"echo more >>file", ": >file", "rm file", "rm file; mkfifo file", "echo x >empty",
