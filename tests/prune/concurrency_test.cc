@@ -217,6 +217,38 @@ TEST_P(PruneMoveTest, MaxAgeReportsDirectoryThatIsMovedDuringEveryScan) {
   EXPECT_THAT(prune_beside_moves("moved", 1000).unmet_target, testing::HasSubstr("are moved"));
 }
 
+// A scan lists `moved`, then the other parent, and then opens `moved` again to read its files.
+TEST_P(PruneMoveTest, MaxAgeRemovesLargeDirectoryThatIsMovedAfterSeveralListings) {
+  create_expired_directory();
+  for (int index = 0; index < 512; ++index) create_file(fmt::format("moved/{}", index), 1, 2h);
+  fs::rename(get_cache() / "moved", get_cache() / "a/0");
+  const bool is_a_first = fs::directory_iterator(get_cache())->path().filename() == "b";
+  const fs::path parent = get_cache() / (is_a_first ? "a" : "b");
+  fs::rename(get_cache() / "a/0", parent / "0");
+  const auto report = prune_beside([&, batch_count = 0]() mutable {
+    if (++batch_count % 2 != 0 || batch_count > 6) return;
+    fs::rename(parent / std::to_string(batch_count / 2 - 1),
+               parent / std::to_string(batch_count / 2));
+  });
+  EXPECT_EQ(report.unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
+}
+
+// The first scan misses the directory. The second one finds it, but it moves before the eviction.
+TEST_P(PruneMoveTest, MaxAgeRemovesMissedDirectoryThatIsMovedBeforeEviction) {
+  create_expired_directory();
+  fs::rename(get_cache() / "moved", get_cache() / "a/moved");
+  const fs::path last_path = fs::directory_iterator(get_cache())->path();
+  const fs::path first_path = get_cache() / (last_path.filename() == "a" ? "b" : "a");
+  fs::rename(get_cache() / "a/moved", last_path / "moved");
+  const auto report = prune_beside([&, batch_count = 0]() mutable {
+    if (++batch_count == 1) fs::rename(last_path / "moved", first_path / "moved");
+    if (batch_count == 5) fs::rename(first_path / "moved", first_path / "renamed");
+  });
+  EXPECT_EQ(report.unmet_target, "");
+  EXPECT_EQ(list_files(), (Names{"a/old", "b/old"}));
+}
+
 TEST_P(PruneMoveTest, MaxAgeSucceedsBesideMountAndUnrelatedRename) {
   create_expired_directory();
   run_shell_checked(R"(cd "$1" && mkdir -p ../other covered/inner && mount -t tmpfs tmpfs covered)",

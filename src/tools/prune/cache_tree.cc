@@ -132,6 +132,7 @@ class TreeScanner {
     if (result.error().code == ENOENT) {
       const std::scoped_lock lock(mutex_);
       tree_.has_missing_name = tree_.has_missing_directory = true;
+      tree_.incomplete_directories.insert(directory.inode);
       return {};
     }
     if (!is_local_error(result.error())) return result;

@@ -82,6 +82,8 @@ struct CacheTree {
   // With an origin filter, the matching inodes that have no name that is a cache entry.
   std::vector<InodeNumber> non_entry_inodes;
   std::unordered_set<InodeNumber> covered_directories;  // Another mount hides their content.
+  // Those that were listed, and were gone before all of their files had been read.
+  std::unordered_set<InodeNumber> incomplete_directories;
   bool has_missing_name = false;  // One was removed or renamed during the scan.
   // A listed directory was gone when it was opened, or, with an origin filter, was another inode.
   bool has_missing_directory = false;

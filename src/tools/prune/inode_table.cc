@@ -55,7 +55,9 @@ bool lacks_directory(const CacheTree& tree, const InodeVersions& earlier_version
   // Not being a snapshot, the parents can form a cycle.
   std::unordered_set<InodeNumber> visited_directories = tree.covered_directories;
   for (const auto& [inode, version] : versions) {
-    if (scanned_directories.contains(inode) || tree.covered_directories.contains(inode) ||
+    const bool is_complete =
+        scanned_directories.contains(inode) && !tree.incomplete_directories.contains(inode);
+    if (is_complete || tree.covered_directories.contains(inode) ||
         !earlier_versions.contains(inode))
       continue;
     for (InodeNumber ancestor = version.parent; visited_directories.insert(ancestor).second;) {

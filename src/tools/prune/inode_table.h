@@ -14,8 +14,8 @@ Result<InodeVersions> scan_inode_table(int root_fd, const InodeQuery& query, siz
 // Of all directories of the pool.
 Result<uint64_t> load_move_count(int root_fd);
 
-// True if `tree` lacks a directory that is in `earlier_versions`, and that is below the root of
-// `tree` in `versions`, and not hidden by a mount.
+// True if `tree` lacks files of a directory that is in `earlier_versions`, and that is below the
+// root of `tree` in `versions`, and not hidden by a mount.
 bool lacks_directory(const CacheTree& tree, const InodeVersions& earlier_versions,
                      const InodeVersions& versions);
 

@@ -55,15 +55,11 @@ Result<PruneReport> Pruner::run_pass() {
   // Free space is measured, and a watching pruner scans again by itself.
   if (unmet_target.empty() && is_first_pass_ && report_.failure_count == 0 &&
       !options_.is_dry_run && options_.needs_scan()) {
-    // A move into a directory that is already listed gives no error, and an origin filter must not
+    // A rename into a part that is already listed gives no error, and an origin filter must not
     // miss that entry.
-    const bool needs_verification =
-        !options_.origin_filter.is_empty() && scan_.tree.directories.size() > 1;
-    unmet_target =
-        TRY(needs_verification ? evict_unverified_entries(root.get())
-                               : evict_moved_entries(root.get(), scan_.tree.has_missing_name));
-    if (unmet_target.empty() && options_.origin_filter.is_empty())
-      unmet_target = TRY(evict_moved_directories(root.get()));
+    unmet_target = TRY(options_.origin_filter.is_empty()
+                           ? evict_moved_entries(root.get(), scan_.tree.has_missing_name)
+                           : evict_unverified_entries(root.get()));
   }
   is_first_pass_ = false;
   const std::lock_guard lock(mutex_);
@@ -106,17 +102,20 @@ Result<std::string> Pruner::scan_and_evict(int root_fd, bool has_new_scan) {
 }
 
 Result<std::string> Pruner::evict_moved_entries(int root_fd, bool may_lack_entries) {
-  // `may_lack_entries` counts only once, since other programs may remove names during every scan.
-  for (int scan_count = 1; may_lack_entries || !missed_inodes_.empty(); ++scan_count) {
+  std::optional<InodeVersions> first_versions;
+  for (int scan_count = 1; report_.failure_count == 0; ++scan_count) {
+    // `may_lack_entries` counts only once, since other programs may remove names during every scan.
+    const bool is_incomplete = std::exchange(may_lack_entries, false) ||
+                               TRY(has_missed_directory(root_fd, first_versions));
+    if (!is_incomplete && missed_inodes_.empty()) break;
     const std::unordered_set<InodeNumber> inodes = std::exchange(missed_inodes_, {});
     TRY(replace_scan());
-    if (!std::exchange(may_lack_entries, false) &&
-        std::ranges::none_of(remaining_files_, [&](const CacheFile& file) {
-          return inodes.contains(file.state.inode);
-        })) {
+    const auto is_missed = [&](const CacheFile& file) { return inodes.contains(file.state.inode); };
+    if (!is_incomplete && std::ranges::none_of(remaining_files_, is_missed) &&
+        !TRY(has_missed_directory(root_fd, first_versions))) {
       break;
     }
-    if (scan_count > kMaxScansPerPass) return "entries are moved as fast as they are scanned";
+    if (scan_count == kMaxVerificationCount) return "entries are moved during every scan";
     std::string target = TRY(scan_and_evict(root_fd, /*has_new_scan=*/true));
     if (!target.empty()) return target;
   }
@@ -125,24 +124,19 @@ Result<std::string> Pruner::evict_moved_entries(int root_fd, bool may_lack_entri
 
 // A directory that moves from a part that the scan has not listed into one that it has leaves no
 // trace in the scan. Only the table shows it.
-Result<std::string> Pruner::evict_moved_directories(int root_fd) {
+Result<bool> Pruner::has_missed_directory(int root_fd,
+                                          std::optional<InodeVersions>& first_versions) const {
+  const CacheTree& tree = scan_.tree;
+  if (!options_.origin_filter.is_empty() ||
+      TRY(load_move_count(root_fd)) == tree.directories.front().scope.move_count) {
+    return false;
+  }
   // Its origins match no file.
   const InodeQuery query{.min_origin = {.birth_time = 1}};
-  std::optional<InodeVersions> first_versions;
-  for (int scan_count = 1;; ++scan_count) {
-    if (report_.failure_count > 0 ||
-        TRY(load_move_count(root_fd)) == scan_.tree.directories.front().scope.move_count) {
-      return "";
-    }
-    const InodeVersions versions = TRY(scan_inode_table(root_fd, query, options_.thread_count));
-    // Later directories must not cause further scans.
-    if (!first_versions) first_versions = versions;
-    if (!lacks_directory(scan_.tree, *first_versions, versions)) return "";
-    if (scan_count == kMaxVerificationCount) return "directories are moved during every scan";
-    TRY(replace_scan());
-    std::string target = TRY(scan_and_evict(root_fd, /*has_new_scan=*/true));
-    if (!target.empty()) return target;
-  }
+  const InodeVersions versions = TRY(scan_inode_table(root_fd, query, options_.thread_count));
+  // Later directories must not cause further scans.
+  if (!first_versions) first_versions = versions;
+  return lacks_directory(tree, *first_versions, versions);
 }
 
 Result<std::string> Pruner::evict_unverified_entries(int root_fd) {

@@ -17,6 +17,7 @@
 #include <unordered_set>
 
 #include "tools/prune/empty_directories.h"
+#include "tools/prune/inode_table.h"
 #include "tools/prune/space_deficit.h"
 
 namespace poolfs::prune {
@@ -85,8 +86,10 @@ class Pruner {
   // After scan_and_evict() with an origin filter: scans until no matching file can have been
   // missed.
   Result<std::string> evict_unverified_entries(int root_fd);
-  // Without an origin filter: scans until no directory can have been missed.
-  Result<std::string> evict_moved_directories(int root_fd);
+  // True if the current scan lacks files of a directory that is in `first_versions`, which the
+  // first table scan sets. Always false with an origin filter, whose files are verified instead.
+  Result<bool> has_missed_directory(int root_fd,
+                                    std::optional<InodeVersions>& first_versions) const;
   // Works on the current scan, and returns a description of a target that it cannot meet.
   Result<std::string> evict_to_targets(int root_fd);
   Result<double> get_min_free_fraction(const SpaceUsage& usage) const;
