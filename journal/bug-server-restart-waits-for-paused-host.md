@@ -36,4 +36,6 @@ The fault ended when the server listened. A host whose outage has timed out fail
 A host cannot know without a round trip that its server is back, so the test's definition was wrong. The manual now names the interval.
 Only a fault that has lasted long enough for a timeout is extended, and a host that does not reconnect fails the run. No limit, delay or probability of a scenario has changed.
 
-**Test.** `PartsTest.ServerRestartDoesNotWaitForAFileOnAPausedHost`, which hangs without the launcher.
+With a sleep of 16 s in each of four restarts, a run had 9,384 violations without that extension, and none with it.
+
+**Test.** `PartsTest.ServerRestartDoesNotWaitForAFileOnAPausedHost`, which hangs without the launcher. Under ThreadSanitizer, that test, three runs of the failed scenario and both variants of `server-faults` passed.

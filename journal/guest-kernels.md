@@ -97,4 +97,4 @@ resumed host serves an `open` before its monitor has made it live again, and rec
 slots of an expired host. That run kept no history, and 15 further runs passed.
 
 `SignalInterruptsAWaitingRead` over io_uring failed in one of three TSan runs: its shell did not exit within
-60 s of SIGTERM. The cause is unknown.
+60 s of SIGTERM. The cause is [not confirmed](intermittent-tests.md#failures-of-whole-runs).
