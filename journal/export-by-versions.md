@@ -33,8 +33,13 @@ Four threads each rewrote a file and exchanged it with another every millisecond
 
 ## What I had wrong
 
-- **"tar and `import` allow a repeated path."** `import` writes the files of a batch in parallel, so the earlier entry could win. It now splits a batch at each repeated path. An older `import` can still apply two such entries in the wrong order.
+- **"tar and `import` allow a repeated path."** `import` writes the files of a batch in parallel, so the earlier entry could win. It now splits a batch at each repeated path. The `import` of 1.2.0 [now refuses such a stream](bug-previous-import-drops-files-of-repeated-paths.md).
 - **"A removed name needs no proof."** The old code exported a moved file under a name that nothing had taken, with later content. Giving that up sends such files to the worklist, which therefore must follow them into new directories.
+- **"After the first round, every file has been searched for."** A file that had gained a link counted as complete from then on, so that continual links cannot keep it in the worklist.
+  A file that a later entry displaced was therefore dropped before any search. With one new link to each rotated log, 94 of 200 names were missing, with exit status 0. Each file now records whether it has been searched for.
+- **"A new directory at a path of the stream is a conflict."** After `mv output previous; mkdir output`, 52 of 60 files that were moved into `output` were omitted, with exit status 1, although their own paths were free.
+  Such a directory is now merged with the one of the stream. Exporting `previous` again under its new path was rejected, since tar cannot remove the earlier subtree.
+  A file of a merged directory replaces no other file, which would have no name left. Directories with different permissions are not merged, since that could expose a file. Both cases remain reported omissions.
 
 ## Limits
 
@@ -42,4 +47,4 @@ Four threads each rewrote a file and exchanged it with another every millisecond
 - A renamed link of a file that is also linked continually can be missing, without a report. The pool is then in a state that `link` and `unlink` produce as well, after which neither name has existed throughout and either may be missing.
   The content is in the stream under the other names. Exit status 1 for this case was considered, and would fail every export beside builds that link a compiler into sandboxes.
 
-Tests: `ExportMovedFileTest`, `RotatedFileTest`, and the scripts `regressions/operations/export_*`.
+Tests: `ExportMovedFileTest`, `RecreatedDirectoryTest`, `RotatedFileTest`, and the scripts `regressions/operations/export_*`.
