@@ -30,7 +30,7 @@ socket calls, as in [descheduled-threads.md](descheduled-threads.md), on a machi
 | `RepeatedWaitsAddNoThreads` | [A bug](bug-preempted-replies-add-threads.md) | None |
 | `full-pool-faults`: unjustified EIO | [A deadlock of the scenario](bug-server-restart-waits-for-paused-host.md), and a fault that ended before the hosts had reconnected | Both are corrected. Nobody else has checked that change |
 | `tests/history` with one server: `fsck` gives "Connection refused" | The checker was wrong. That `fsck` started while the server was killed, and a command then fails with the cause, as documented. A wait would delay every mistyped address | Accepted only as the sole line of output, beside a kill or termination of an unreplicated server. `falsify.py` checks four cases that must still be reported. Nobody else has checked that change |
-| `SignalInterruptsAWaitingRead` over io_uring | Not confirmed. When it failed, the daemon examined a request for a fatal signal only after an interrupt, or if a signal was pending at the first poll. The kernel sends none for the FLUSH of a process that has taken its signal. Two hours later, f0903389 began to poll every waiting request, and to abort it | None. 20 runs over `/dev/fuse` passed with a daemon under ThreadSanitizer on one CPU. It was not repeated over io_uring |
+| `SignalInterruptsAWaitingRead` over io_uring | Not confirmed. When it failed, the daemon examined a request for a fatal signal only after an interrupt, or if a signal was pending at the first poll. The kernel sends none for the FLUSH of a process that has taken its signal. Two hours later, f0903389 began to poll every waiting request, and to abort it | None. With a daemon under ThreadSanitizer on one or two CPUs of a loaded machine, 30 runs over io_uring and 20 over `/dev/fuse` passed |
 | Failovers without a fault | Not reproduced. A cluster with the default timeout of 400 ms shared one CPU with up to 100 busy sessions for a minute, and had none. Its servers were not scheduled for over 200 ms nine times, so starvation remains the likely cause | A replica logs `was stalled` if a tick is late by half of the timeout, with the scheduling delay and the wait for its mutex apart. A stall of only an event loop is not logged |
 
 Each random generator of a fault scenario has its seed in `seeds.log`, which a failure keeps. A seed does not repeat a run, whose schedule depends on timing. `machine_faults.py` has fixed schedules.
