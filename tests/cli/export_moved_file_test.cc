@@ -17,6 +17,8 @@ namespace {
 using testing::ElementsAre;
 using testing::UnorderedElementsAre;
 
+constexpr size_t kLargeFileSize = 256 << 10;  // Exceeds the buffer of the stream.
+
 class ExportMovedFileTest : public testing::Test {
  protected:
   // Calls `change_files` before the export first reads the file at `path`, and imports the stream.
@@ -68,7 +70,7 @@ class ExportMovedFileTest : public testing::Test {
   const TestHost source_ = source_pool_.join_mapped_host();
   const TestHost target_ = target_pool_.join_mapped_host();
   const FileDescriptor stream_{memfd_create("stream", MFD_CLOEXEC)};
-  // Called once the stream has its first block. The pool may then have only one file.
+  // Called once the stream has its first block. The export must have only one thread then.
   std::function<void()> after_first_write_;
 };
 
@@ -146,24 +148,27 @@ TEST_F(ExportMovedFileTest, FollowsChainOfRotatedLogs) {
     EXPECT_EQ(REQUIRE(target_.read_file(get_name(index + 1))), std::to_string(index));
 }
 
+// A file with several links is exported after the others.
 TEST_F(ExportMovedFileTest, FollowsDisplacedLogWithNewLink) {
-  for (const std::string name : {"log", "log.1"}) {
-    REQUIRE(source_.write_file(name, name));
-    REQUIRE(source_.link(name, "archived-" + name));
-  }
-  copy_pool_beside("log", [&] {
-    REQUIRE(source_.write_file("log", "written"));
+  REQUIRE(source_.write_file("log", "new"));
+  REQUIRE(source_.write_file("log.1", std::string(kLargeFileSize, 'x')));
+  REQUIRE(source_.link("log.1", "archived"));
+  after_first_write_ = [&] {
     REQUIRE(source_.link("log.1", "new-link"));
     REQUIRE(source_.rename("log.1", "log.2"));
-    REQUIRE(source_.rename("log", "log.1"));
+    REQUIRE(source_.rename("rotating", "log.1"));
+  };
+  copy_pool_beside("log", [&] {
+    REQUIRE(source_.write_file("log", "written"));
+    REQUIRE(source_.rename("log", "rotating"));
   });
   EXPECT_EQ(REQUIRE(target_.read_file("log.1")), "written");
-  EXPECT_EQ(REQUIRE(target_.read_file("log.2")), "log.1");
+  EXPECT_EQ(REQUIRE(target_.get_attributes("log.2")).size, kLargeFileSize);
 }
 
 // A file that moves between the listings is listed under two names too, and has one link.
 TEST_F(ExportMovedFileTest, ExportsFileOnceThatMovesBackToListedName) {
-  REQUIRE(source_.write_file("first", std::string(256 << 10, 'x')));
+  REQUIRE(source_.write_file("first", std::string(kLargeFileSize, 'x')));
   REQUIRE(source_.link("first", "second"));
   after_first_write_ = [&] { REQUIRE(source_.rename("first", "second")); };
   copy_pool_beside("first", [&] { REQUIRE(source_->unlink({}, kRootInode, "second")); });
