@@ -21,4 +21,4 @@ The first version followed those links on the loopback thread. The lock of a pro
 has no free record.
 
 **What remains.** The open of a removed directory that the daemon cannot reach succeeds with neither lock. An error would fail an open that
-merely races with a rename onto the directory.
+merely races with a rename onto the directory. On a remote pool, the daemon now [reaches it through its parent](bug-listing-of-removed-directory-gives-estale.md).

@@ -114,6 +114,16 @@ def is_lock_refused(descriptor):
     fcntl.flock(descriptor, fcntl.LOCK_UN)
 
 
+def check_lock_in_outage(cluster, descriptor):
+    """Stops the server of a pool with a lease of 2 s, and returns a list of violations."""
+    cluster.server.send_signal(signal.SIGSTOP)
+    try:
+        is_refused = wait_until(lambda: is_lock_refused(descriptor), 10)
+    finally:
+        cluster.server.send_signal(signal.SIGCONT)
+    return [] if is_refused else ["the host has granted the flock for five leases"]
+
+
 def switch_user(uid, gid=None, groups=()):
     gid = uid if gid is None else gid
     os.setgroups(list(groups))

@@ -4,17 +4,15 @@ descriptor on and exits, a mount covers the path, and the server stops. The host
 the flock (LCK7). With --control, no mount covers the path.
 """
 import os
-import signal
 import socket
 
 from access_harness import (
     Cluster,
     check_call_result,
-    is_lock_refused,
+    check_lock_in_outage,
     libc,
     run_as_user,
     run_test,
-    wait_until,
 )
 
 DAEMON_ID = 65534
@@ -31,12 +29,7 @@ def test_outage(binary, is_control):
         descriptor = socket.recv_fds(receiver, 1, 1)[1][0]
         if not is_control:
             check_call_result(libc.mount(b"cover", mount.encode(), b"tmpfs", 0, None))
-        cluster.server.send_signal(signal.SIGSTOP)
-        try:
-            is_refused = wait_until(lambda: is_lock_refused(descriptor), 10)
-        finally:
-            cluster.server.send_signal(signal.SIGCONT)
-        return [] if is_refused else ["the host has granted the flock for five leases"]
+        return check_lock_in_outage(cluster, descriptor)
 
 
 run_test(test_outage)

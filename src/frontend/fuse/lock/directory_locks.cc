@@ -29,6 +29,14 @@ Result<void> refuse_open(InodeNumber inode, const Error& error) {
   return make_error(ENOLCK);
 }
 
+DirectoryPath make_path(std::span<const DentryMirror::Link> chain) {
+  DirectoryPath path;
+  for (const DentryMirror::Link& link : chain) {
+    if (link.node_id != FUSE_ROOT_ID) path.insert(path.begin(), link.name);
+  }
+  return path;
+}
+
 // Sets `flag` until the result is destroyed.
 auto set_scoped_flag(std::atomic<bool>& flag) {
   flag = true;
@@ -239,18 +247,37 @@ Result<void> DirectoryLocks::open_proxy_descriptor(Directory& directory, const C
                     kMaxOpenAttemptCount);
 }
 
+Result<void> DirectoryLocks::open_removed_directory(Directory& directory, const Caller& caller) {
+  const std::vector<DentryMirror::Link> chain = mirror_.copy_chain(directory.node_id);
+  if (chain.empty()) return make_error(ENOENT);
+  const auto waiting_scope = set_scoped_flag(directory.is_waiting_for_kernel);
+  DeadlockTimer timer = client_.start_timer(caller.stop_token);
+  directory.expected_lookup_parent_id = chain.front().parent_id;
+  Result<FileDescriptor> descriptor = client_.get_directory_opener().open_removed_directory(
+      directory.node_id, make_path(std::span(chain).subspan(1)), timer);
+  directory.expected_lookup_parent_id = 0;
+  directory.proxy_lock.set_descriptor(TRY(std::move(descriptor)));
+  return {};
+}
+
+bool DirectoryLocks::take_expected_lookup(uint64_t node_id, uint64_t parent_id) {
+  const std::scoped_lock lock(mutex_);
+  const auto position = directories_.find(node_id);
+  return position != directories_.end() &&
+         position->second->expected_lookup_parent_id.exchange(0) == parent_id;
+}
+
 // The OPENDIR has just verified the names in the mirror, which saves the accesses of find_path().
 Result<void> DirectoryLocks::open_before_reply(Directory& directory, const Caller& caller) {
-  DirectoryPath path;
-  for (const DentryMirror::Link& link : mirror_.copy_chain(directory.node_id)) {
-    if (link.node_id != FUSE_ROOT_ID) path.insert(path.begin(), link.name);
-  }
+  const DirectoryPath path = make_path(mirror_.copy_chain(directory.node_id));
   Result<void> result = open_at_path(directory, path, caller);
   if (!result && !is_wait_error(result.error())) result = open_proxy_descriptor(directory, caller);
   // A mapped pool has no outage, so its lock is sufficient.
   if (result || !file_system_.is_remote()) return {};
   if (is_transient(result.error())) return result;
-  // The directory has been removed, or its path leads to another node. The kernel repeats the call.
+  if (result.error().code == ENOENT && open_removed_directory(directory, caller)) return {};
+  // The parent has lost its path too, or the path leads to another node. The kernel repeats the
+  // call.
   if (result.error().code == ENOENT || result.error().code == EPERM) return make_error(ESTALE);
   return refuse_open(directory.file->get_initial_attributes().inode, result.error());
 }

@@ -44,6 +44,8 @@ class DirectoryLocks {
   Result<void> add_handle(uint64_t node_id, InodeNumber inode, uint32_t thread_id,
                           const Caller& caller, const PrepareWait& prepare_wait);
   void remove_handle(uint64_t node_id, const PrepareWait& prepare_wait);
+  // True for the first LOOKUP of each DirectoryOpener::open_removed_directory().
+  bool take_expected_lookup(uint64_t node_id, uint64_t parent_id);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -56,6 +58,7 @@ class DirectoryLocks {
     ProxyLock proxy_lock{};
     // The holder of `mutex` may be waiting for a request of the LoopbackClient, or for a WRITE.
     std::atomic<bool> is_waiting_for_kernel = false;
+    std::atomic<uint64_t> expected_lookup_parent_id = 0;
     uint32_t handle_count = 0;      // Guarded by DirectoryLocks::mutex_.
     std::timed_mutex mutex{};       // Guards the rest.
     uint32_t opener_thread_id = 0;  // That of the latest open.
@@ -86,6 +89,7 @@ class DirectoryLocks {
   Result<void> reopen_if_broken(Directory& directory, const Caller& caller);
   Result<void> open_at_path(Directory& directory, const DirectoryPath& path, const Caller& caller);
   Result<void> open_proxy_descriptor(Directory& directory, const Caller& caller);
+  Result<void> open_removed_directory(Directory& directory, const Caller& caller);
   Result<void> open_before_reply(Directory& directory, const Caller& caller);
   Result<void> take_proxy_lock(Directory& directory, const Caller& caller);
   Result<void> synchronize_pages(Directory& directory, const PrepareWait& prepare_wait);

@@ -104,4 +104,23 @@ Result<FileDescriptor> DirectoryOpener::open_directory(const Target& target,
   return thread.take_file();
 }
 
+Result<FileDescriptor> DirectoryOpener::open_removed_directory(uint64_t node_id,
+                                                               const DirectoryPath& parent_path,
+                                                               DeadlockTimer& timer) {
+  NodeThreadLease thread(*TRY(threads_.acquire_thread(timer)));
+  const auto open_by_node_name = [=](State& state) -> Result<void> {
+    const LoopbackMount& mount = state.mount;
+    const FileDescriptor parent =
+        TRY(mount.open_descendant(TRY(mount.open_lasting_root()), parent_path));
+    const std::string name = make_node_name(node_id);
+    const Result<FileDescriptor> directory = mount.open_child(parent.get(), name);
+    std::ignore = get_cached_status(parent.get(), name);
+    if (!directory) return tl::make_unexpected(directory.error());
+    state.file = TRY(open_node(directory->get(), node_id)).release();
+    return {};
+  };
+  TRY(thread.run_task(open_by_node_name, timer));
+  return thread.take_file();
+}
+
 }  // namespace poolfs::fuse

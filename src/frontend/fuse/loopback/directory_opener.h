@@ -30,6 +30,10 @@ class DirectoryOpener {
   // another directory, and with EPERM if it leads to another node of the target. Thread-safe.
   Result<FileDescriptor> open_directory(const Target& target, const DirectoryPath& path,
                                         DeadlockTimer& timer);
+  // Looks up the node's own name in its former parent, which moves the kernel's entry to that name.
+  // A second LOOKUP of that name must fail, so that the kernel drops the entry. Thread-safe.
+  Result<FileDescriptor> open_removed_directory(uint64_t node_id, const DirectoryPath& parent_path,
+                                                DeadlockTimer& timer);
 
  private:
   const dev_t device_number_;

@@ -162,12 +162,17 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
     return context.request.write_reply(
         encode_entry(node_id, {.mode = S_IFDIR | 0111, .link_count = 1, .is_sealed = true}));
   }
+  const bool is_in_pool_directory = !is_handle && key.parent_id != kNodeDirectoryId;
   // LoopbackClient::probe_directory_lock(). An absent name is never revalidated without the lock.
-  if (!is_handle && key.parent_id != kNodeDirectoryId) {
+  if (is_in_pool_directory && key.name != make_node_name(node_id)) {
     anonymous_lookups_.record_directory_lock(key.parent_id);
     return make_error(node_id == key.parent_id ? ENOENT : EXDEV);
   }
+  if (is_in_pool_directory && !directory_locks_.take_expected_lookup(node_id, key.parent_id))
+    return make_error(ENOENT);
   Attributes attributes = TRY(file_system_.get_attributes(root, nodes_.get_info(node_id).inode));
+  // The reply takes the directory's entry from its name, and the next LOOKUP detaches its mounts.
+  if (is_in_pool_directory && attributes.link_count != 0) return make_error(ENOENT);
   if (const auto file = nodes_.find_file(node_id);
       file && file->refresh_thread_id.load() == context.request.header.pid) {
     file->limit_refresh_size(attributes);
