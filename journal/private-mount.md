@@ -52,6 +52,9 @@ A mapped host that is not root pays too, since the directory may lose its name o
 - **A remote host that is not root fails more opens of a directory that is being moved.** The kernel can give a program a node that [no path leads to](bug-unprivileged-daemon-fails-listing-of-moved-directory.md).
   The lock in the pool used to suffice for that open, but it does not in an outage. `unprivileged_daemon_fails_listing_of_moved_directory --remote` now gave ESTALE after 369 moves, and 19255a7 passed it. On a mapped pool it passes.
   Making lookups prefer that node again was rejected, since it [takes the path from programs in the other node](bug-claimed-directory-gives-enoent.md). An open after the reply was rejected, since it leaves an interval with two holders.
+- Independent testing then found [ESTALE for a removed directory](bug-listing-of-removed-directory-gives-estale.md), which is fixed, and [ENOLCK in a bind mount](bug-bind-mount-refuses-listing.md), which is not.
+- Each open directory uses a descriptor of the daemon. With a hard `RLIMIT_NOFILE` of 1,024, 393 of 1,400 opens gave ENOLCK, and none in 1.2.0.
+  The daemon already raised its soft limit, which `open_directories_exceed_soft_descriptor_limit` checks. The hard limit is in docs/limits.md.
 - The daemon of a remote pool ends a moment after `umount` returns, when it has noticed the change of its mount table. A paused one keeps the superblock until it resumes.
 - A private mount does not follow `remount,rw`, so short calls use the mount itself while it has a path.
 
