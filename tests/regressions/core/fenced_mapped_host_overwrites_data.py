@@ -18,7 +18,7 @@ ROUND_COUNT = 6
 FENCE_SCRIPT = """
   echo other > boot_id
   mount --bind boot_id /proc/sys/kernel/random/boot_id
-  exec "$0" fence pool "$1"
+  exec "$0" fence pool "$@"
 """
 WRITER = """import os, sys
 descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
@@ -27,14 +27,14 @@ print(flush=True)
 while True: os.pwrite(descriptor, content, 0)"""
 
 
-def fence_host(cluster, pid):
+def fence_host(cluster, pid, options):
     hosts = json.loads(cluster.run_command("status", cluster.pool_path, "--json").stdout)["hosts"]
     index = next(host["index"] for host in hosts if host["pid"] == pid)
     command = ["unshare", "--mount", "sh", "-ec", FENCE_SCRIPT, cluster.binary, str(index)]
-    subprocess.run(command, cwd=cluster.directory, check=True, timeout=60)
+    subprocess.run([*command, *options], cwd=cluster.directory, check=True, timeout=60)
 
 
-def run_round(cluster, name, is_control):
+def run_round(cluster, name, is_control, fence_options):
     cluster.make_pool("--size", "128M")
     survivor = cluster.start_mount(f"survivor{name}", cluster.pool_path)
     victim = cluster.start_mount(f"victim{name}", cluster.pool_path)
@@ -53,7 +53,7 @@ def run_round(cluster, name, is_control):
     for writer in writers:
         writer.kill()
     if not is_control:
-        fence_host(cluster, daemon.pid)
+        fence_host(cluster, daemon.pid, fence_options)
     fill_data_heap(f"{survivor}/filler")
     daemon.send_signal(signal.SIGCONT)
     wait_until(lambda: all(writer.poll() is not None for writer in writers), 2)
@@ -64,12 +64,13 @@ def run_round(cluster, name, is_control):
         return f"another file is damaged: {error}"
 
 
-def find_violation(cluster, is_control):
+def find_violation(cluster, is_control, fence_options=()):
     for index in range(ROUND_COUNT):
-        if violation := run_round(cluster, index, is_control):
+        if violation := run_round(cluster, index, is_control, fence_options):
             return violation
         os.unlink(cluster.pool_path)
     return None
 
 
-run_script(find_violation)
+if __name__ == "__main__":
+    run_script(find_violation)

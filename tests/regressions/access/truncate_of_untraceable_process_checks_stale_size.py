@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""truncate() must apply RLIMIT_FSIZE to a call that extends the file, also if the daemon may not
+trace the caller. Another host has shortened a closed file, which the caller then extends beyond its
+limit. With --control, the daemon may trace the caller.
+"""
+import os
+import resource
+
+from access_harness import Cluster, libc, run_as_user, run_test, write_file
+
+DAEMON_ID, PR_SET_DUMPABLE = 65534, 4
+OLD_SIZE, SIZE_LIMIT, NEW_SIZE = 900_000, 100_000, 500_000
+
+
+def extend_beyond_limit(path, is_control):
+    libc.prctl(PR_SET_DUMPABLE, int(is_control), 0, 0, 0)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (SIZE_LIMIT, SIZE_LIMIT))
+    os.truncate(path, NEW_SIZE)
+
+
+def test_truncation(binary, is_control):
+    with Cluster(binary) as cluster:
+        cluster.use_daemon_user(DAEMON_ID)
+        path = f"{cluster.start_host(has_listener=False).path}/file"
+        cluster.daemon_uid = None
+        other_path = f"{cluster.start_host(has_listener=False).path}/file"
+        write_file(other_path, b"x" * OLD_SIZE, owner=(DAEMON_ID, DAEMON_ID))
+        assert run_as_user(DAEMON_ID, lambda: os.stat(path).st_size) == OLD_SIZE
+        os.truncate(other_path, 1)
+        error = run_as_user(DAEMON_ID, lambda: extend_beyond_limit(path, is_control))
+        if error == "EFBIG":
+            return []
+        return [f"truncate() beyond RLIMIT_FSIZE gives {error or 'success'}"]
+
+
+run_test(test_truncation)

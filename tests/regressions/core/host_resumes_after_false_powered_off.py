@@ -1,0 +1,11 @@
+#!/usr/bin/env python3
+"""A mapped host that resumes after `poolfs fence --powered-off` must not damage other files.
+
+The steps are those of fenced_mapped_host_overwrites_data.py. With --control it is not fenced.
+"""
+import functools
+
+from engine_harness import run_script
+from fenced_mapped_host_overwrites_data import find_violation
+
+run_script(functools.partial(find_violation, fence_options=["--powered-off"]))

@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""A file must stay readable if one of its data blocks is damaged in the primary and intact in the
+backup. One bit is flipped in the running primary. --control flips the bit in the backup.
+"""
+import errno
+import os
+
+from records_harness import write_bytes
+from servers_harness import read_file, run_test, write_file
+
+
+def test_read(network, is_control):
+    result = network.run_local_command("mkfs", network.get_pool_path("a"), "--size", "64M")
+    result.check_returncode()
+    network.start_arbiter("c")
+    for node, peer in ("ab", "ba"):
+        network.start_peer_server(node, peer, "c", "--failover-timeout", "30s")
+    url = network.get_ring_url(["a", "b"])
+    assert network.wait_for_redundancy(url, 90), network.read_log("a")
+    content = os.urandom(64 << 10)
+    write_file(network.mount_pool("host", url) + "/result", content)
+    network.unmount_pool("host")
+    path = network.get_pool_path("b" if is_control else "a")
+    write_bytes(path, read_file(path).index(content[:4096]), bytes([content[0] ^ 1]))
+    result = read_file(network.mount_pool("host", url) + "/result")
+    if isinstance(result, OSError):
+        return f"the backup is intact, but the read gives {errno.errorcode[result.errno]}"
+    return None if result == content else "the read gives wrong bytes"
+
+
+run_test(test_read)
