@@ -23,4 +23,4 @@ A prototype also refreshed whenever the parent was not the root. By reading, a r
 
 **What remains.** If the daemon may not trace the caller, the old size applies until the mount's first refresh or mapping, and again after the kernel has evicted the hidden directory.
 
-**Test.** `core/truncate_checks_limit_against_stale_size`.
+**Test.** `core/truncate_checks_limit_against_stale_size`. `access/truncate_of_untraceable_process_checks_stale_size` shows what remains.

@@ -7,4 +7,4 @@
 | ENOMEM in an outage | The call must fail anyway. `fuse_dentry_revalidate` keeps the entry, and the mounts below it, only for ENOMEM and EINTR |
 | EBUSY from `umount` without root | Not attempted. The detached copy of the mount that avoids it needs `CAP_SYS_ADMIN` |
 | Modes of FIFOs and sockets, without `--allow-other` | `fuse_permission` sends no request for an open. Only the mounting user has access, and `--default-permissions` checks them |
-| A security module after a presumed lookup | Not reproduced. `--presume-lookups=no` avoids it |
+| A security module after a presumed lookup | [Landlock misses no check, but SELinux can](leads-of-other-areas.md#a-security-module-after-a-presumed-lookup). `--presume-lookups=no` avoids it |

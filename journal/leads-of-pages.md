@@ -22,6 +22,23 @@ So the daemon cannot know that a WRITE belongs to a call that has failed, or wil
 **Also found.** On a memory server, the test of the 8 MiB append took about 6 s or more instead of 1.3 s in 4 of 5 runs on 19255a7, and in 2 of 5 runs with the fixes above. So a single host reaches the 5 s timeout, with the right content.
 By reading, a part waits for an offset that a later part has already passed, after that one found the size current and went on as a positioned write. No fix was built.
 
+## A write at the thread limit
+
+A write's wait for its invalidation [ends after 1 s](bug-write-returns-before-pages-are-dropped.md) once slots or threads have run out. In the attempt, 64 processes each wrote to a mapped file of their own, beside a process that kept reading the mapping, and then read it themselves.
+`RLIMIT_AS` left the daemon about five request threads.
+
+| Daemon | Invalidation thread | Result |
+|---|---|---|
+| Without the limit | Stopped | No write returns within 5 s |
+| With the limit | Stopped | 20 writes return within 5 s. Their reads of the mapping wait for a fault, and none gives old bytes |
+| With the limit | Running | All 64 return within 15 s and read the new bytes, in 2 of 2 runs |
+| With the limit, and **without the timeout** | Running | The mount deadlocks in 2 of 2 runs, until its daemon is killed |
+
+So the early return is real, but the wrong answer was not reproduced: Linux 7.3 drops the pages again itself after such a write (`fuse_direct_write_iter`). A kernel without that step was not run, nor was the limit of the slots.
+
+The fix failed. Every request thread waits in a WRITE for the invalidation, which waits for a locked page, whose READ needs a request thread.
+An error instead of the early return was rejected without a trial: the write has committed, so a program that repeats an append would store it twice.
+
 ## Calls that fail or wait
 
 | Lead | Effect |

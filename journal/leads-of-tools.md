@@ -14,9 +14,9 @@ Each lead is classed by its worst effect: a loss, a wrong answer, or a call that
 | A user's `prune --created-*` misses another user's moving entry | Wrong answer | [Fixed](prune-by-tree-index.md) for the root of a tree. It stays for a subdirectory and for a file with links in two trees, where no record tells the location |
 | `prune --max-size` and `--max-age` miss an entry that moves during their scan | Wrong answer | Run, and [fixed](prune-by-tree-index.md) for a directory that moves, except another user's in a user's run. A file that is renamed meanwhile equals one that is published meanwhile, which no scan counts |
 | Beside ccache, a third of the runs of `prune --created-by` exit with 1 | Fails | Not repeated. The reasoning about moves, which probably caused it, no longer applies to a whole tree |
-| Two paths fit two cache layouts | Fails: an entry stays, or a digest is not checked | Neither evicts other data. A third such path did, `ac/ac…` of a content-addressed store, and [is no entry now](bug-eviction-splits-extracted-archive.md) |
+| Two paths fit two cache layouts | Fails: an entry stays, or a digest is not checked | Neither evicts other data. The unchecked digest was run, and [no fix exists](bug-bazel-root-named-cas-refuses-results.md). A third such path did, `ac/ac…` of a content-addressed store, and [is no entry now](bug-eviction-splits-extracted-archive.md) |
 | `upgrade --base-checksums` may checksum a primary's damaged page | Loss | A primary now uses no page that fails its sum. `servers/base_checksums_cover_damage_of_primary` passes |
 | Each reboot of a diskless host leaks a host record | Fails | Now so for every mapped host that loses power, [by design](fence-only-on-proof.md) |
 | A mapped host cannot recover a crashed remote host's record | Waits | Stays, since only the server can stop the stores in flight (R10) |
-| The first join misses a server of version 1.1 on another machine with the same device | Wrong answer | Not reproduced: it needs two machines. That server leaves nothing in the pool that a stopped one would not, and a released program cannot get a new check. The upgrade procedure stops all servers first |
+| The first join misses a server of version 1.1 on another machine with the same device | Wrong answer | [The pool does not show that server](leads-of-servers.md#an-older-server-on-another-machine) |
 | The pool time can step back | Wrong answer | No fix exists. A pool that was left at time T and is found at T − d [cannot tell which clock was wrong](pool-time.md#stepping-back), so it either steps back or keeps a false future for good. It steps back only by more than a day, and logs that |
