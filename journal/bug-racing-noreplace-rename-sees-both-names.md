@@ -27,4 +27,4 @@ Nor is a source detected that was removed while another file got the target's na
 **Cost.** Up to three more inspections of the caller in such a race, and none otherwise.
 
 **Test.** `KernelRaceTest.ExclusiveRenameThatLosesBetweenItsLookupsFindsNoSource`. `ExclusiveRenameWithEqualNamesThatLosesFindsNoSource` and `operations/racing_noreplace_rename_sees_both_names` have equal last names.
-`ExclusiveRenameOfAFileThatWasSeenUnderAnotherNameSucceeds` has the valid call.
+`ExclusiveRenameOfAFileThatWasSeenUnderAnotherNameSucceeds` has the valid call. `access/untraceable_noreplace_rename_sees_both_names` shows what remains.
