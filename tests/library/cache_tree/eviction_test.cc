@@ -278,12 +278,14 @@ TEST_P(BackgroundEvictionTest, WriteIsDelayedWhileItsHostEvictsFromAPoolThatItHa
   create_tree("cache", kPoolSize);
   host_ = pool_->join_mapped_host({.environment = &environment_});
   const Usage blocks = REQUIRE(first_->get_space_usage({})).data_blocks;
-  const size_t entry_count = (blocks.capacity * 97 / 100 - blocks.used) * kBlockSize / kEntrySize;
+  // The excess must be more than the kMinEvictionsPerSample entries that one round claims.
+  constexpr size_t kSize = kEntrySize / 4;
+  const size_t entry_count = (blocks.capacity * 97 / 100 - blocks.used) * kBlockSize / kSize;
   bool has_published = false;
   std::atomic<bool> was_delayed = false;
   environment_.set_hook([&] {
     if (!std::exchange(has_published, true))
-      return run_in_other_thread([&] { publish_entries(host_, "cache", entry_count); });
+      return run_in_other_thread([&] { publish_entries(host_, "cache", entry_count, kSize); });
     was_delayed = was_delayed || measure_write_delay().count() > 0;
   });
   EXPECT_TRUE(wait_until([&] { return was_delayed.load(); }));
