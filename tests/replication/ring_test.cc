@@ -162,6 +162,17 @@ TEST_F(RingTest, LastOfSixMachinesRefusesAMemberOfItsOwn) {
               HasSubstr("append a further machine"));
 }
 
+TEST_F(RingTest, MachineWithAnotherCreationOptionCreatesNoMember) {
+  add_machines(3);
+  for (Machine* machine : {ring_[0], ring_[1]}) start_machine(*machine);
+  std::vector<std::string> arguments = get_arguments(*ring_[2]);
+  arguments.emplace_back("--lease=7s");
+  EXPECT_THAT(run_poolfs(arguments).standard_error, HasSubstr("--lease cannot change"));
+  EXPECT_FALSE(exists(ring_[2]->path));
+  start_machine(*ring_[2]);
+  wait_for_redundancy(get_url());
+}
+
 TEST_F(RingTest, MovedReplicasRetireOnlyAfterTheCopy) {
   start_ring();
   Workload workload(get_url());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/pool_member.h"
 #include "common/bits.h"
 #include "pool/remote/remote_pool.h"
 #include "pool/ring_placement.h"
@@ -86,7 +87,8 @@ Result<void> create_first_member(const RingOptions& ring,
 // A host sets member 0's high-water mark of every member before it uses the pool. While that is
 // zero, the member has never held data, and a new file equals any that was lost.
 Result<void> create_further_member(const MemberAddresses& first_member, uint32_t member_index,
-                                   const std::filesystem::path& path, const TokenKey& key) {
+                                   const ReplicaServiceOptions& options, const TokenKey& key) {
+  const std::filesystem::path& path = options.path;
   const auto obstacle = make_error(EAGAIN, "waits for a pool that has a member {}", member_index);
   const MemberReport report = fetch_member_report(first_member, key, {.is_from_server = true});
   if (report.find_primary() == nullptr) return obstacle;
@@ -109,6 +111,9 @@ Result<void> create_further_member(const MemberAddresses& first_member, uint32_t
                       "new pool, stop all servers and remove their files",
                       path.string(), member_index);
   }
+  const Result<Superblock> superblock = fetch_unchecked_superblock(**pool);
+  if (!superblock) return obstacle;
+  if (options.check_superblock) TRY(options.check_superblock(*superblock));
   spdlog::info("{}: creates member {}", path.string(), member_index);
   Result<void> result = make_pool_member(path, **pool, member_index, false);
   if (!result && (result.error().is_outage || result.error().code == ETIMEDOUT)) return obstacle;
@@ -160,9 +165,9 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
     if (has_metadata_machines(count) && member_index == 0) options.arbiter_member = members[1];
     if (replica_index != 0) continue;
     options.prefers_primary_role = true;
-    options.create_member = [ring, members, member_index, path = options.path, key] {
-      return member_index == 0 ? create_first_member(ring, members, path, key)
-                               : create_further_member(members[0], member_index, path, key);
+    options.create_member = [ring, members, member_index, options, key] {
+      return member_index == 0 ? create_first_member(ring, members, options.path, key)
+                               : create_further_member(members[0], member_index, options, key);
     };
   }
   // All replicas of a machine catch up at once, and their queues add up on its link.
