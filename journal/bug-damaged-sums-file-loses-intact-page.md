@@ -22,6 +22,6 @@
 A `TruncationGuard` now covers that mapping too, so stores after a truncation go to anonymous pages. At the next start, sums with a wrong total are discarded as before, and the content checksum alone proves that the replica is intact.
 
 **What remains.** A damaged sum stays in the file until the next start, which then [cannot locate damage of the replica](bug-promotion-without-sums-file-overwrites-intact-page.md).
-A truncated or removed file also loses the record of the stop. If that happens to both replicas, the member waits for `promote --force`, since a restore of only the replicas looks the same.
+A truncated or removed file also loses the record of the latest start. If that happens to both replicas, the member waits for `promote --force`, since a restore of only the replicas looks the same.
 
 **Test.** `DamagedPageTest.DamagedOrTruncatedSumsFileDoesNotAffectAnIntactReplica`.

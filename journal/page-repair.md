@@ -17,7 +17,7 @@ A repair was a catch-up: one replica gave up its role, and its file was incomple
 1. A primary uses no page that fails its sum, and refuses the batch. A damaged page is thus frozen, and its expected sum stays exact.
 2. Either end of a log requests a damaged page from the other. No role changes, and no arbiter takes part.
 3. A page without an intact copy stays marked, also in the target of a join. `fsck --repair` accepts it only if hosts have checksums for all of its bytes.
-4. The sums are [written through](bug-damaged-sums-file-loses-intact-page.md) to a file beside the replica, which also has the replica's `ctime` at a clean stop.
+4. The sums are [written through](bug-damaged-sums-file-loses-intact-page.md) to a file beside the replica, which also [exposes a restore](bug-restored-replicas-serve-without-notice.md).
 
 That deleted the request to rejoin, the repair of whole chunks, three ways to give up a role, the automatic acceptance of a page, and the second attempt of `fsck` to open a pool.
 The roles and tickets are unchanged, so the Spin model is too. It has no pages; the simulator has.

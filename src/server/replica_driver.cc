@@ -52,23 +52,16 @@ ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const To
   }
 }
 
-// The release of the dirty flag is the last store to the file.
 ReplicaDriver::~ReplicaDriver() {
   close_links();
   if (!page_sums_) return;
-  {
-    const Lock lock(*this);
-    if (replica_.get_status().record.state == FileState::kDamaged) return;
-    dirty_flag_.reset();
-  }
-  if (const Result<void> result = page_sums_->record_stop(); !result)
+  if (const Result<void> result = page_sums_->sync_files(); !result)
     spdlog::warn("{}", describe_error(result.error()));
 }
 
 Result<void> ReplicaDriver::mark_file_replicated() {
-  TRY(configuration_.mark_file_replicated());
-  if (page_sums_) page_sums_->confirm_replica();
-  return {};
+  if (page_sums_) TRY(page_sums_->confirm_replica());
+  return configuration_.mark_file_replicated();
 }
 
 void ReplicaDriver::discard_overwritten_file() {

@@ -140,17 +140,27 @@ TEST_F(DamagedPageTest, RestoredFilesWaitForTheOperatorAcrossRestarts) {
 }
 
 TEST_F(DamagedPageTest, FilesRestoredFromAnEarlierCrashWaitForTheOperator) {
-  restart_pair(SIGKILL, "cp $1 $1.old");
-  wait_for_redundancy(url_);
-  restart_pair(SIGKILL, "cp $1.old $1");
-  ASSERT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
-  run_poolfs_checked({"promote", url_, "--force"});
-  wait_for_redundancy(url_);
+  for (const char* files : {"$name", "$name .$name.sums", "$name .$name.*"}) {
+    SCOPED_TRACE(files);
+    const auto make_script = [files](const char* command) {
+      return fmt::format("cd ${{1%/*}}; name=${{1##*/}}; for file in {}; do {}; done", files,
+                         command);
+    };
+    restart_pair(SIGKILL, make_script("cp -a $file old$file").c_str());
+    wait_for_redundancy(url_);
+    restart_pair(SIGKILL, make_script("cp -a old$file $file").c_str());
+    ASSERT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
+    run_poolfs_checked({"promote", url_, "--force"});
+    wait_for_redundancy(url_);
+  }
 }
 
 TEST_F(DamagedPageTest, FilesRestoredFromAnEarlierReleaseWaitForTheOperator) {
+  restart_pair(SIGTERM, "cp $1 $1.old");
+  wait_for_redundancy(url_);
   for (Machine* machine : {&second_, &first_}) machine->server.stop_process(SIGTERM);
   for (Machine* machine : {&first_, &second_}) {
+    run_shell_checked("mv $1.old $1", {machine->path});
     clear_features(*machine, kPageSumsFeature);
     start_machine(*machine);
   }
@@ -160,6 +170,14 @@ TEST_F(DamagedPageTest, FilesRestoredFromAnEarlierReleaseWaitForTheOperator) {
   }
   run_poolfs_checked({"promote", url_, "--force"});
   wait_for_redundancy(url_);
+}
+
+TEST_F(DamagedPageTest, ChangedModeOrLinkCountIsNoRestore) {
+  for (const int signal_number : {SIGTERM, SIGKILL}) {
+    restart_pair(signal_number, "chmod 600 $1 ${1%/*}/.${1##*/}.*; ln $1 $1.link; rm $1.link");
+    wait_for_redundancy(url_);
+  }
+  EXPECT_EQ(REQUIRE(join_pool(url_).read_file("saved")), "content");
 }
 
 TEST_F(DamagedPageTest, DamagedOrTruncatedSumsFileDoesNotAffectAnIntactReplica) {

@@ -187,11 +187,6 @@ std::vector<PoolOperation> make_trailer_stores(uint64_t pool_size, PoolOffset of
           PoolOperation::make_store(kTrailerReferenceOffset, {to_integer(offset), id})};
 }
 
-bool is_dirty_flag_set(const MappedPool& pool) {
-  Word flag;
-  return pool.get_memory().try_load(kDirtyFlagOffset, flag) && (flag.value & kInUse) != 0;
-}
-
 uint64_t load_dirty_generation(const MappedPool& pool) {
   return get_generation(pool.get_memory().load_word(kDirtyFlagOffset).value_or(Word{}));
 }

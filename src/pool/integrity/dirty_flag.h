@@ -89,8 +89,6 @@ class DirtyFlag {
 std::vector<PoolOperation> make_trailer_stores(uint64_t pool_size, PoolOffset offset, uint64_t id,
                                                uint64_t generation = 0);
 
-// True if the pool is in use, or its latest holder has not released the flag.
-bool is_dirty_flag_set(const MappedPool& pool);
 // Each holder raises the result before its first store.
 uint64_t load_dirty_generation(const MappedPool& pool);
 

@@ -12,15 +12,8 @@
 namespace poolfs {
 namespace {
 
-constexpr uint64_t kAbsentStopTime = 0;
-constexpr uint64_t kRestoredStopTime = 1;
-// With this bit, the other bits are a generation that the replica's dirty flag has reached. Any
-// other stop time is the ctime of the replica's file in nanoseconds, which no program can set.
-constexpr uint64_t kRunningBit = uint64_t{1} << 63;
-
-uint64_t make_running_stop_time(const MappedPool& replica) {
-  return kRunningBit | load_dirty_generation(replica);
-}
+constexpr uint64_t kAbsentStartTime = 0;
+constexpr uint64_t kRestoredStartTime = 1;
 
 Result<struct stat> load_file_status(const FileDescriptor& file, const std::string& path) {
   struct stat status {};
@@ -28,8 +21,19 @@ Result<struct stat> load_file_status(const FileDescriptor& file, const std::stri
   return status;
 }
 
-uint64_t get_change_time(const struct stat& status) {
-  return status.st_ctim.tv_sec * uint64_t{1'000'000'000} + status.st_ctim.tv_nsec;
+// No program can set the result. A file system without birth times gives the ctime.
+Result<uint64_t> load_birth_time(const std::string& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME | STATX_CTIME, &status) != 0)
+    return make_system_error(path);
+  const statx_timestamp time =
+      (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime;
+  return time.tv_sec * uint64_t{1'000'000'000} + time.tv_nsec;
+}
+
+// Generations are comparable only between files with one trailer ID.
+uint64_t load_trailer_id(const MappedPool& replica) {
+  return replica.get_memory().load_word(kTrailerReferenceOffset).value_or(Word{}).tag;
 }
 
 }  // namespace
@@ -41,8 +45,8 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
   std::error_code error;
   const std::filesystem::path replica_path = std::filesystem::canonical(location, error);
   if (error) return make_error(error.value(), "{}: {}", location, error.message());
-  const std::string path =
-      replica_path.parent_path() / ("." + replica_path.filename().string() + ".sums");
+  const std::string prefix = replica_path.parent_path() / ("." + replica_path.filename().string());
+  const std::string path = prefix + ".sums";
   const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_system_error(path);
   const struct stat status = TRY(load_file_status(file, path));
@@ -52,46 +56,53 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
     return make_error(EPERM, "{}: is not a regular file of this user with one link; remove it",
                       path);
   }
-  const size_t count = 1 + ContentChecksum::compute_storage_size(replica.get_size());
+  const size_t count = kHeaderCount + ContentChecksum::compute_storage_size(replica.get_size());
   const auto size = static_cast<off_t>(count * sizeof(uint64_t));
   // A store to a hole would raise SIGBUS on a full file system.
   errno = ftruncate(file.get(), size) == 0 ? posix_fallocate(file.get(), 0, size) : errno;
   if (errno != 0) return make_system_error(fmt::format("{}: cannot allocate {} bytes", path, size));
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error(path);
-  auto sums =
-      std::make_unique<PageSumsFile>(replica, std::span(static_cast<uint64_t*>(address), count));
+  auto sums = std::make_unique<PageSumsFile>(
+      replica, std::span(static_cast<uint64_t*>(address), count), prefix + ".start");
 
-  // The dirty flag of a file whose server was killed identifies that file. A copy from an earlier
-  // run has a lower generation.
-  uint64_t& stop_time = sums->get_stop_time();
-  const uint64_t running_stop_time = make_running_stop_time(replica);
-  const bool is_unchanged = (stop_time & kRunningBit) != 0
-                                ? is_dirty_flag_set(replica) && stop_time <= running_stop_time
-                                : stop_time == get_change_time(replica_status);
-  // A replica without the feature bit, but with a record, is a copy from before an upgrade.
+  // A replica without the feature bit, but with a header, is a copy from before an upgrade.
+  uint64_t& start_time = sums->mapping_[kStartTime];
   const bool is_former_replica =
-      stop_time != kAbsentStopTime &&
+      start_time != kAbsentStartTime &&
       load_replica_record(replica.get_memory()).state != FileState::kUnreplicated;
-  sums->is_replica_restored_ = !is_unchanged && (is_expected || is_former_replica);
-  stop_time = sums->is_replica_restored_ ? kRestoredStopTime : running_stop_time;
+  if (!is_expected && !is_former_replica) {
+    start_time = kAbsentStartTime;
+  } else if (!sums->has_matching_header()) {
+    start_time = kRestoredStartTime;
+  }
   return sums;
 }
 
 PageSumsFile::~PageSumsFile() { munmap(mapping_.data(), mapping_.size_bytes()); }
 
-void PageSumsFile::confirm_replica() {
-  is_replica_restored_ = false;
-  get_stop_time() = make_running_stop_time(replica_);
+bool PageSumsFile::has_matching_header() const {
+  return load_birth_time(start_path_) == mapping_[kStartTime] &&
+         load_trailer_id(replica_) == mapping_[kTrailerId] &&
+         load_dirty_generation(replica_) >= mapping_[kGeneration];
 }
 
-Result<void> PageSumsFile::record_stop() {
-  if (!is_replica_restored()) {
-    get_stop_time() =
-        get_change_time(TRY(load_file_status(replica_.get_file(), replica_.get_location())));
-  }
-  // After a power loss, the disk must have both this record and that ctime.
-  if (fsync(replica_.get_file().get()) == 0 &&
+bool PageSumsFile::is_replica_restored() const {
+  return mapping_[kStartTime] == kRestoredStartTime;
+}
+
+Result<void> PageSumsFile::confirm_replica() {
+  if (unlink(start_path_.c_str()) != 0 && errno != ENOENT) return make_system_error(start_path_);
+  start_file_.reset(open(start_path_.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!start_file_.is_valid()) return make_system_error(start_path_);
+  mapping_[kStartTime] = TRY(load_birth_time(start_path_));
+  mapping_[kTrailerId] = load_trailer_id(replica_);
+  mapping_[kGeneration] = load_dirty_generation(replica_);
+  return {};
+}
+
+Result<void> PageSumsFile::sync_files() const {
+  if ((!start_file_.is_valid() || fsync(start_file_.get()) == 0) &&
       msync(mapping_.data(), mapping_.size_bytes(), MS_SYNC) == 0) {
     return {};
   }

@@ -1,6 +1,10 @@
 // The *sums file* of a replica: `.NAME.sums` in the directory of the replica's file NAME. It keeps
-// the expected sums of the pages for the next process, and shows whether another program has
-// changed or replaced the replica's file since its server stopped. See journal/page-repair.md.
+// the expected sums of the pages for the next process, and shows whether the replica's file was
+// restored from a copy. See journal/bug-restored-replicas-serve-without-notice.md.
+//
+// Before a process changes the replica's content, it creates the empty *start file* `.NAME.start`
+// anew, and records its birth time and the replica's generation in the sums file. An older copy of
+// the replica has a lower generation, and an older copy of the sums file has another birth time.
 #pragma once
 
 #include "pool/mapped/mapped_pool.h"
@@ -15,29 +19,31 @@ class PageSumsFile {
   static Result<std::unique_ptr<PageSumsFile>> open_file(const MappedPool& replica,
                                                          bool is_expected);
 
-  PageSumsFile(const MappedPool& replica, std::span<uint64_t> mapping)
-      : replica_(replica), mapping_(mapping) {}
+  PageSumsFile(const MappedPool& replica, std::span<uint64_t> mapping, std::string start_path)
+      : replica_(replica), mapping_(mapping), start_path_(std::move(start_path)) {}
   PageSumsFile(const PageSumsFile&) = delete;
   PageSumsFile& operator=(const PageSumsFile&) = delete;
   ~PageSumsFile();
 
   std::span<const std::byte> get_mapped_bytes() const { return std::as_bytes(mapping_); }
   // For the ContentChecksum.
-  std::span<uint64_t> get_storage() const { return mapping_.subspan(1); }
-  // True if the replica's file is not the one that its latest server has left. Later processes see
-  // that too, until one calls confirm_replica().
-  bool is_replica_restored() const { return is_replica_restored_; }
-  // Precedes the first change of the replica's content by this process.
-  void confirm_replica();
-  // Follows the last store to the replica's file.
-  Result<void> record_stop();
+  std::span<uint64_t> get_storage() const { return mapping_.subspan(kHeaderCount); }
+  // True if the replica's file may be older than the one that its latest server has left. Later
+  // processes see that too, until one calls confirm_replica().
+  bool is_replica_restored() const;
+  // The caller holds the dirty flag, and has not changed the replica's content yet.
+  Result<void> confirm_replica();
+  Result<void> sync_files() const;
 
  private:
-  uint64_t& get_stop_time() const { return mapping_[0]; }
+  enum HeaderIndex : size_t { kStartTime, kTrailerId, kGeneration, kHeaderCount };
+
+  bool has_matching_header() const;
 
   const MappedPool& replica_;
   const std::span<uint64_t> mapping_;
-  bool is_replica_restored_ = false;
+  const std::string start_path_;
+  FileDescriptor start_file_;  // Invalid until confirm_replica().
 };
 
 }  // namespace poolfs

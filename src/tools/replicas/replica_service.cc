@@ -216,7 +216,7 @@ void ReplicaService::report_wait(const ReplicaStatus& status, std::span<const Pe
   const auto is_restored = [](const Peer& peer) { return peer.status->is_restored != 0; };
   if (status.is_restored != 0 && std::ranges::any_of(peers, is_restored)) {
     return spdlog::warn(
-        "{}: this file and its peer's were restored, moved or changed since their servers stopped, "
+        "{}: this file and its peer's were restored or copied since their servers stopped, "
         "and may lack confirmed changes; `poolfs promote --force` serves them",
         options_.path.string());
   }

@@ -54,8 +54,7 @@ Result<void> check_latest(const MemberReport& member, const ReplicaReport& lates
     }
     if (address == latest.address) continue;
     if (latest.status->is_restored != 0 && status->is_restored != 0) {
-      return make_error(ENODATA,
-                        "both files were restored, moved or changed since their servers stopped");
+      return make_error(ENODATA, "both files were restored or copied since their servers stopped");
     }
     if (latest.status->record.term == 0) {
       return make_error(ENODATA, "neither file has been a replica, so they cannot be compared");
