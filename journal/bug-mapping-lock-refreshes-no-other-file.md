@@ -20,4 +20,6 @@ A file lock refreshes the size and pages of every open file, but the mapping loc
 
 **Limits.** Handing a mapping lock over saves the stores of that file only. Another mapped file has its own lock, but a host that has that one open `O_RDONLY` does not take it.
 
+**What remains.** Writers that do not take turns [can wait for ever](kernel-limits.md#mountmutex_waiter_on_other_host_never_wakes) for that mutex.
+
 **Test.** `mount/mapped_counter_precedes_size_of_other_file` has LMDB's pattern without the library, and gives SIGBUS without the fix. With python3-lmdb, the second transaction failed without the fix, and ten databases with six transactions each were right with it.

@@ -102,6 +102,18 @@ No request shows when a caller has taken its result, so a truncation cannot wait
 
 A store sends no request, so the pool is the same whether or not the paused host's program has stored. The fault can only wait, fail, or return a byte that may be outdated.
 
+### `mount/mutex_waiter_on_other_host_never_wakes`
+
+This script came later than the other 25. Independent testing found one of two LMDB writers in `futex_wait` after the other host's had exited, in 5 of 5 runs, and in 1.2.0 too.
+
+For a shared mapping, `get_futex_key` builds the key from `get_inode_sequence_number(inode)`, the page index and the offset (read in excerpts of `kernel/futex.c` and of its later version with folios).
+Each mount has its own kernel inode, so a `FUTEX_WAKE` searches for a key that the other host's waiter does not have, even on one machine. The script waits until `wchan` shows the waiter in the futex call.
+Neither call has a file operation. They cause at most the READ of an absent page, which looks like any fault, so no daemon learns of the wait, the wake-up or their offset.
+The key refers to no page, so dropping the page wakes nobody, and by fact 2 no other notification does.
+
+**This proves that a wake-up cannot be forwarded.** A daemon could pass the script by mapping each such file itself, and repeatedly waking every word of it. That was not built:
+it is 1,024 calls for each page, and each round would fault and so take the mapping lock from the host that is working.
+
 ### `mount/waiting_fault_blocks_open_and_locks`
 
 A reply with a smaller size runs `truncate_pagecache` in `fuse_change_attributes` or `fuse_do_setattr`, which needs the page that the waiting READ has locked. No notification lowers a size, and a lock must make the sizes current.
