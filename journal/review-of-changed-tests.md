@@ -178,3 +178,52 @@ The independent testers of each fix read its changes of existing tests.
 |---|---|
 | `primary_replicates_change_of_damaged_page` (ca103f5) | As strict, with one more check. It fails in 4 of 4 runs on a build with its bug |
 | `pause_daemon()` in six scripts (26813c8) | As strict: all six still fail on builds with their bugs. The two scripts of reservations miss theirs if no pause hits a loan, before (8 of 52 runs) and after (21 of 54); a larger sample of such hits showed no clear difference |
+
+## Changes after 19255a7: a model's review
+
+A language model that wrote none of these changes compared them with version 1.2.0. It read the diffs, and ran only what the tables name. Nobody else has checked its repairs.
+
+### Weaker than necessary
+
+| Change | Verdict |
+|---|---|
+| `racing_rename_hides_submount_of_moved_directory` | **Repaired.** The new check of EBUSY made hundreds of lookups between the racing renames and the listing, although the bug was a state that the thread's last rename left. That check now comes first. It passed 4 of 4 runs, and was not run on a build with the bug |
+| `WriteIsDelayedOnlyWhileItsHostEvictsFromANearlyFullPool` (b771cab3) | **Repaired.** It had to go, since it required a delay for another host's excess. But its replacements exceed only a budget. `WriteIsDelayedWhileItsHostEvictsFromAPoolThatItHasNearlyFilled` has the full pool again. At 97% the delay is proportional, and below the former 0.5 s. The reviewer landed it without a run after a rebase onto 9a29eaab, with which it failed: one claim then covered the excess. cde63fef gave it smaller entries |
+| A server fault of 14 s lasts until every host has reconnected (baec7a88) | **Open.** The old definition was wrong by the probe interval of 250 ms. The new one accepts EIO on all hosts until the slowest has reconnected, for up to 60 s for each host. No scenario plans such a fault, so only a stalled injector reaches it. It should end for each host separately, a few probe intervals after both the server and that host are running |
+| The visibility model saves a page before another host extends it | **Open.** It follows the corrected behaviour, but avoids the EIO instead of expecting it, so no random sequence has an extension of a dirty page. Two scripts and `AppendOfAnotherHostToADirtyPageIsKept` have fixed sequences |
+
+### Accepted tests
+
+| Change | Verdict |
+|---|---|
+| The other 11 scripts that rename a directory above a mount | Corrected behaviour. Each requires EBUSY, unchanged names, the file in the tmpfs, and success after the unmount. EINTR is no longer accepted. 100 refused renames replace the loops of up to 2,000 rounds or 30 s |
+| `store_beyond_cached_size_is_lost`, `AppendOfAnotherHostBeyondTheMappedLengthIsKept` | Corrected behaviour: EIO is accepted, and a silent loss is not. The second one's old sequence is now a test of its own, with the same content |
+| Three scripts that inject a fault during `fsck --repair` (3ae7e0c5) | Their timing changed, but the old scripts were wrong: they waited for a catch-up that no longer starts. Each still showed its bug in one run on version 1.2.0 |
+| `primary_replicates_change_of_damaged_page`, `ReplicaRepairsADamagedPageThatABatchChanges`, `move_back_to_retired_files_names_remedy` | Corrected behaviour. The second also forbids a failover |
+| `ReplicaFileTest` | Follows the new interface. One case now calls `verify_page` itself, since the batch detects damage and `Change` does not |
+| `RebootTest`, `HostRecordTest`, `HostFailureTest`, `ObsoleteStateTest`, `ReformatTest`, the simulator's operator, `run-main-job` | Corrected behaviour: `--powered-off` has the old effect, and three of them also check a plain `fence`. No random simulation has a plain `fence` of a mapped host |
+| `run-systemd` | Corrected behaviour, by reading. Neither its author nor CI has run it |
+| `RecoveryAndFenceOfItsTemporaryIncarnation` | As strict. It looked weaker without `is_powered_off`, but its hosts share a machine, so that option decides nothing |
+| `cache_entry_paths.h`, `ImmutabilityAddsNoneToRename` | Corrected behaviour, with the same limit |
+| The history checker accepts a failed `fsck` (f469e6f6) | The old checker contradicted the manual. It needs that one message, an unreplicated pool and an overlapping restart, and four other cases are tested to be violations |
+| The history checker's ESTALE (2754c211) | Stricter: it needs a concurrent successful move, and the limit of 3 remains |
+| `RestartLauncher`, the tracer's `fuse-submounts`, the logged seeds | The first two end deadlocks of the test itself. No limit, delay, probability or source of seeds changed |
+| `RunTest` and its scenarios, `fence_discards_store_into_changed_page`, `LockQueueTest`, `FormatVersion2Test`, `FileOfVersion11GetsTheFeatureBitWithItsFirstRole` | Stricter |
+| `refusal_without_token_ends_mount`, `replica_rejoins_while_its_file_is_overwritten` | As strict. Their set-up had an old protocol version, and a size that `serve` now refuses |
+| `replication15-damaged-replica-keeps-role` | The same defect, but only the random seeds still catch it, and the sweep does not. The reason is a guess |
+| The other seven defect patches | The same defects and tests, with a new context |
+| `StatusIncludesWhatIsStillToBeEvicted` (9a29eaab) | Newer than 1.2.0. Its tolerance rose from a sixteenth to 64 entries, the new size of a claim |
+| All other tests, fixtures and harnesses | Only moved code, renamed calls and added cases |
+
+### CI
+
+| Check | Result |
+|---|---|
+| The stages | Each old stage has a successor with the same filters, kernels and value of `enable_uring`. The guests run more scripts. Nothing is retried. The stage `uring` listed 651 tests, and the release stage had skipped 643. `conda` listed all 38 cases. The sanitizers' lists were compared only by their filters |
+| The tests by name | Four GoogleTest names and one script are gone, and each has a replacement above. No script that passed became an expected failure, and none gained `race`. An expected failure must now show its listed symptom |
+| Skipped tests | Only the release stage may skip, and only a test that the stage `uring` selects. In an experiment with the combined stage's copy of CTest's list, both kinds of skip, a SIGSEGV and a timeout were each reported as a failure |
+| `run-isolated` | Returns the test's status, and keeps each timeout. A sanitizer report fails the test. It kills a daemon that outlives its test, whose leak check at exit then does not run |
+| The caches | Only passes are recorded. Spin's key has the model, the flags, the script and the version. That of clang-tidy has every included file, but not clang's shared libraries. The defects cache only objects |
+| The defects | Stricter: a timeout or a program that does not start is no longer a caught defect |
+| Regression scripts reserve one or two cores instead of four | No limit changed, but the scripts run under more load |
+| `check-layers` | Stricter within `src/fs` |
