@@ -181,7 +181,7 @@ The independent testers of each fix read its changes of existing tests.
 
 ## Changes after 19255a7: a model's review
 
-A language model that wrote none of these changes compared them with version 1.2.0. It read the diffs, and ran only what the tables name. Nobody else has checked its repairs.
+A language model that wrote none of these changes compared them, as of 5abd46dd, with version 1.2.0. It read the diffs, and ran only what the tables name. Nobody else has checked its repairs.
 
 ### Weaker than necessary
 
@@ -213,6 +213,7 @@ A language model that wrote none of these changes compared them with version 1.2
 | `replication15-damaged-replica-keeps-role` | The same defect, but only the random seeds still catch it, and the sweep does not. The reason is a guess |
 | The other seven defect patches | The same defects and tests, with a new context |
 | `StatusIncludesWhatIsStillToBeEvicted` (9a29eaab) | Newer than 1.2.0. Its tolerance rose from a sixteenth to 64 entries, the new size of a claim |
+| `fenced_mapped_host_overwrites_data`, `cut_off_daemon_grants_flock_of_newly_covered_directory` | As strict: they share their unchanged steps with new scripts |
 | All other tests, fixtures and harnesses | Only moved code, renamed calls and added cases |
 
 ### CI
