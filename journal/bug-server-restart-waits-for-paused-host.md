@@ -31,11 +31,9 @@ The fault ended when the server listened. A host whose outage has timed out fail
 |---|---|
 | A failing call waits for a probe that starts after it | Exact, but in a partition each call waits for seconds, and `--reconnect-timeout` exists to prevent that |
 | The same, only after a refused connection | Not built. Each failing call sends a SYN and a DNS query (that run had over 146,000 failing calls), and the interval remains for a paused or cut-off server |
-| The fault lasts until the hosts have reconnected | Chosen. `outage` already defines its faults so |
+| The fault lasts until the hosts have reconnected | Built, and reverted |
 
-A host cannot know without a round trip that its server is back, so the test's definition was wrong. The manual now names the interval.
-Only a fault that has lasted long enough for a timeout is extended, and a host that does not reconnect fails the run. No limit, delay or probability of a scenario has changed.
-
-With a sleep of 16 s in each of four restarts, a run had 9,384 violations without that extension, and none with it.
+A host cannot know without a round trip that its server is back, and the manual now names that interval. With a sleep of 16 s in each of four restarts, a run had 9,384 violations without the longer fault, and none with it.
+But it accepted EIO on all hosts until the slowest had reconnected, so the review rejected it. The checker is as before: no scenario plans such an outage, and one that happens should fail the run.
 
 **Test.** `PartsTest.ServerRestartDoesNotWaitForAFileOnAPausedHost`, which hangs without the launcher. Under ThreadSanitizer, that test, three runs of the failed scenario and both variants of `server-faults` passed.

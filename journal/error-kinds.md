@@ -16,3 +16,5 @@ The default is `kOther`, so a site that lacks its kind fails the whole command i
 `export` used to repeat a damaged file six times, since a fence gave the same error. It now omits a corrupt file at once, and repeats only after another EIO.
 
 **Evidence.** The 828 tests of `tests/damage`, `tests/cli` and `tests/library` passed unchanged. Kinds do not cross the `ioctl` interface, so `prune` still sees only errno values.
+
+**Left as it was.** A publication that has been overwritten still ends its attempt with EALREADY, since only an error keeps an attempt from committing. That value never leaves `publish.cc`.

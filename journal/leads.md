@@ -68,3 +68,7 @@ The classes and attempts are recorded by area: [names](leads-of-names.md), [page
 
 Real DAX devices and their write-back order, `check-fabric` on them, `poolfs-gateway@.service`, and a power loss with files on disk. Nx and Turborepo have only protocol tests.
 CI runs nearly all regression scripts only on the machine's own kernel.
+
+## Unexplained
+
+- One of four remote daemons unmounted by itself 5 s after its start, as it does after SIGTERM, in one run of `cache/saturated_hosts_miss_budget`. Other tests ran outside namespaces on that machine, so a signal to a reused process ID is possible.

@@ -9,17 +9,11 @@
 
 namespace poolfs::fault {
 
-// The shortest outage in which a call may time out. A host counts from the start of a wait, which
-// can precede the fault.
-inline Time get_min_timeout_outage(const Parameters& parameters) {
-  return (parameters.reconnect_timeout_seconds - Time{1}) * kSecond;
-}
-
 // The injected faults of a history, by host.
 class FaultIndex {
  public:
   explicit FaultIndex(const History& history)
-      : min_timeout_outage_(get_min_timeout_outage(history.parameters)) {
+      : reconnect_timeout_(history.parameters.reconnect_timeout_seconds * kSecond) {
     for (const Event& event : history.events) {
       if (!is_fault(event)) continue;
       faults_.push_back(&event);
@@ -47,9 +41,10 @@ class FaultIndex {
   // True if `event` ran while a server may have been unreachable for the reconnect timeout.
   bool may_time_out(const Event& event) const {
     return has_fault(event.host, event.invoke_time, event.return_time, [&](const Event& fault) {
+      // A host counts from the start of a wait, which can precede the fault.
       return fault.kind == EventKind::kPause &&
              std::min(fault.return_time, event.return_time) - fault.invoke_time >=
-                 min_timeout_outage_;
+                 reconnect_timeout_ - kSecond;
     });
   }
 
@@ -65,7 +60,7 @@ class FaultIndex {
   }
 
  private:
-  Time min_timeout_outage_;
+  Time reconnect_timeout_;
   std::vector<const Event*> faults_;
   std::map<uint16_t, std::vector<const Event*>> faults_by_host_;
 };

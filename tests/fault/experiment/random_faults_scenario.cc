@@ -5,10 +5,8 @@
 #include <mutex>
 #include <thread>
 
-#include "checker/fault_index.h"
 #include "experiment/restart_launcher.h"
 #include "experiment/scenarios.h"
-#include "tools/cluster/cluster.h"
 
 namespace poolfs::fault {
 namespace {
@@ -155,33 +153,8 @@ class Injector {
   void inject_server_fault(const std::function<void()>& inject) {
     const std::scoped_lock lock(launcher_.get_mutex());
     if (is_replicated()) wait_for_redundancy(cluster_.get_pool_location());
-    std::vector<size_t> log_sizes(cluster_.get_host_count());
-    for (int host = 0; host < cluster_.get_host_count(); ++host)
-      log_sizes[host] = file_size(get_log_path(host));
-    experiment_.record_fault(recorder_, EventKind::kPause, kAllHosts, [&](const auto&) {
-      const Time start_time = recorder_.get_time();
-      inject();
-      if (recorder_.get_time() - start_time <
-          get_min_timeout_outage(load_parameters(experiment_.get_options().history_directory)))
-        return;
-      for (int host = 0; host < cluster_.get_host_count(); ++host)
-        wait_for_reconnection(host, log_sizes[host]);
-    });
-  }
-
-  std::filesystem::path get_log_path(int host) const { return cluster_.get_mount(host) += ".log"; }
-
-  // A host whose outage has timed out fails calls until its next probe, so the fault lasts as long.
-  void wait_for_reconnection(int host, size_t log_offset) const {
-    const auto has_no_outage = [&] {
-      const std::string log = read_file(get_log_path(host)).substr(log_offset);
-      const size_t outage_start = log.rfind("calls wait for the server");
-      return outage_start == std::string::npos ||
-             log.find("reconnected after", outage_start) != std::string::npos ||
-             !Daemon(cluster_.get_directory(), get_host_name(host)).is_running();
-    };
-    if (!wait_until(has_no_outage))
-      throw std::runtime_error(fmt::format("host {} did not reconnect", host));
+    experiment_.record_fault(recorder_, EventKind::kPause, kAllHosts,
+                             [&](const auto&) { inject(); });
   }
 
   bool is_replicated() const { return experiment_.get_options().replica_count > 1; }
