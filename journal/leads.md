@@ -15,9 +15,11 @@ The classes and attempts are recorded by area: [names](leads-of-names.md), [page
 - The first join [cannot notice](leads-of-servers.md#an-older-server-on-another-machine) a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant.
 - The [pool time](pool-time.md#stepping-back) can step back by more than a day.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](bug-git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](bug-bazel-root-named-cas-refuses-results.md), whose digest is not checked (run).
+- A `GET` without a `Range` can send the new version of a mutable file under the old `ETag`, if the writer restores its time or removes its name (run once). The body is of one version.
 
 ## Calls that fail or wait
 
+- If both servers of a member are killed between the removal of their start file and the record of its successor, the member waits for `promote --force`.
 **Mappings, writes and programs**
 
 - A fault on a file's last page beside a local append can [fail the page's saving](bug-write-back-zeroes-appended-records.md) with EIO.

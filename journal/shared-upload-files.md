@@ -66,6 +66,6 @@ cannot know that in advance. All uploads together still take at most half of a t
 |---|---|---|
 | `prune --created-on` kept an entry of that host | The shared file had the origin of a stalled upload on another host, whose first bytes were equal | The publication stores its own origin |
 | An upload above the free space emptied a tree without a budget, through `prune --watch` | The space check counted the old object of that name as already stored | Only a racing upload's file counts. A repeated upload of equal bytes needs the free space again, as in version 1.2 |
-| A `Range` of a mutable file ended early when its name was replaced | Any new version failed a range, and an unlink makes one | A new link count with an equal time is accepted |
-| A signed artifact missed while it was being replaced, at a round trip of 300 ms | The signature was a second read, by which the file had been freed | `read_file()` opens a file that has extended attributes. Repeating the lookup was rejected, since it can fail for ever |
+| A `Range` of a mutable file ended early when its name was replaced | Any new version failed a range, and an unlink makes one | **Open.** My first fix accepted a new link count with an equal time, and a second test got new bytes under the old `ETag` from that. Comparing the overwrite guard passed both scripts, but that guard need not change for a write into a hole. An early end is safe, so both fixes are gone |
+| A signed artifact missed while it was being replaced, at a round trip of 300 ms | The signature was a second read, by which the file had been freed | `read_file()` opens a file that has extended attributes. Repeating the lookup was rejected, since it can fail for ever. A `HEAD` opens nothing, and first omitted the signature after such a race. It is now repeated as a `GET` |
 | `cache create --pool` ignored a set-group-ID parent | It always set the process's group | It keeps an inherited group |

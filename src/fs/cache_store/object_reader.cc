@@ -46,8 +46,7 @@ Result<std::string> ObjectReader::read_signature(const Caller& caller) const {
   if (!content_.attributes.has_extended_attributes) return "";
   auto signature =
       file_system_->get_extended_attribute(caller, content_.attributes.inode, kSignatureAttribute);
-  const int code = signature ? 0 : signature.error().code;
-  if (code == ENODATA || (code == ESTALE && !file_)) return "";
+  if (!signature && signature.error().code == ENODATA) return "";
   return signature;
 }
 
@@ -81,7 +80,7 @@ Result<size_t> ObjectReader::read_open_file(const Caller& caller, uint64_t offse
   if (content_.attributes.is_immutable) return count;
   digests_.push_back({offset, count, compute_hash(output.first(count))});
   TRY(check_attributes(caller));
-  if (offset + count >= range_end_.value_or(get_size())) TRY(check_digests(caller));
+  if (offset + count >= get_size()) TRY(check_digests(caller));
   return count;
 }
 
@@ -93,10 +92,8 @@ Result<void> ObjectReader::check_attributes(const Caller& caller) {
     return make_error(ESTALE);
   }
   if (current.content_version != known.content_version) {
-    const bool has_same_time = current.modify_time == known.modify_time;
-    const bool has_same_links = current.link_count == known.link_count;
-    // A range cannot be compared with the client's other bytes, so only a changed name explains it.
-    if (range_end_ ? has_same_links || !has_same_time : has_same_links && !has_same_time)
+    if (range_end_ ||
+        (current.modify_time != known.modify_time && current.link_count == known.link_count))
       return make_error(ESTALE);
     has_new_version_ = true;
   }

@@ -19,7 +19,7 @@ class ObjectReader {
   // Objects with equal tags have equal content, on every host. Has only hexadecimal digits and "-".
   std::string format_version_tag() const;
   // Makes read_part() end at `end_offset`, which is at most get_size(). The caller combines the
-  // bytes with others of the same tag, so a read fails after any change but that of a name.
+  // bytes with others of the same tag, so a read fails after any change of the tag.
   void limit_to_range(uint64_t end_offset) { range_end_ = end_offset; }
   std::span<std::byte> get_prefix() const { return {prefix_.get(), content_.read_size}; }
   // For an object that exceeds its prefix. read_part() then reads those bytes again.
@@ -27,8 +27,8 @@ class ObjectReader {
     prefix_.reset();
     content_.read_size = 0;
   }
-  // Returns "" if the object has none, which takes no access to the pool for most objects. Also
-  // returns "" if a reader without a prefix finds that the object has been freed.
+  // Returns "" if the object has none, which takes no access to the pool for most objects. Fails
+  // with ESTALE if a reader with a `prefix_size` of 0 finds that the object has been freed.
   Result<std::string> read_signature(const Caller& caller) const;
   // Returns a copy of the whole file. read_part() then gives the same bytes, or fails.
   Result<std::string> read_all(const Caller& caller);

@@ -286,7 +286,7 @@ TEST_P(BackgroundEvictionTest, WriteIsDelayedWhileItsHostEvictsFromAPoolThatItHa
   environment_.set_hook([&] {
     if (!std::exchange(has_published, true))
       return run_in_other_thread([&] { publish_entries(host_, "cache", entry_count, kSize); });
-    was_delayed = was_delayed || measure_write_delay().count() > 0;
+    was_delayed = was_delayed || measure_write_delay() > kMaxWriteDelay / 10;
   });
   EXPECT_TRUE(wait_until([&] { return was_delayed.load(); }));
   environment_.set_hook({});
@@ -297,7 +297,9 @@ TEST_P(BackgroundEvictionTest, WriteIsNotDelayedForTheExcessOfAnotherHost) {
   size_t write_count = 0;
   evict_excess(first_, [&] {
     ++write_count;
-    EXPECT_EQ(measure_write_delay().count(), 0);
+    // A conflict sleeps too. The throttle would sleep for kMaxWriteDelay, since the evictor is
+    // blocked.
+    EXPECT_LT(measure_write_delay(), kMaxWriteDelay / 10);
   });
   EXPECT_GT(write_count, 0);
 }

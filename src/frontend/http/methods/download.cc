@@ -98,9 +98,16 @@ MHD_Response* make_body(const Request& request, ObjectReader object, ByteRange r
 Result<Response> download_object(MHD_Connection* connection, const Request& request,
                                  Method method) {
   ObjectReader object = TRY(open_object(request, method));
+  Result<std::string> signature_result = object.read_signature(request.caller);
+  if (!signature_result && signature_result.error().code == ESTALE && method != Method::kGet) {
+    // Unlike a HEAD, a GET keeps a signed object open.
+    object = TRY(open_object(request, Method::kGet));
+    object.discard_prefix();
+    signature_result = object.read_signature(request.caller);
+  }
+  const std::string signature = TRY(std::move(signature_result));
   const uint64_t size = object.get_size();
   const std::string entity_tag = format_entity_tag(object.format_version_tag());
-  const std::string signature = TRY(object.read_signature(request.caller));
   const auto required_tags = find_header(connection, MHD_HTTP_HEADER_IF_MATCH);
   if (required_tags && !matches_entity_tag(*required_tags, entity_tag, /*allows_weak_tag=*/false))
     return make_error(ErrorKind::kPreconditionFailed);
