@@ -1,6 +1,6 @@
 # What the changes of version 1.3 cost
 
-The ranges overlap in five of six rows. Two copies over HTTP are about a tenth faster, although a primary now verifies the pages that it uses.
+On a mapped pool, the main job is 3% slower over HTTP, and 5% at the median of overlapping ranges through mounts. Two copies over HTTP are 18% faster, although a primary now verifies the pages that it uses. The other rows are level.
 
 19255a7 and fc190b7d ran alternately, three times each, on an idle machine with 32 cores. Cells are operations per second of `poolfs bench --duration 3s --sizes small` on the 8 hosts of
 `poolfs cluster up`. Mounts use `/dev/fuse` and one client each. HTTP has four clients for each host and a budget of 200 MiB, so the hosts evict. No run had an error.
@@ -18,3 +18,16 @@ The ranges overlap in five of six rows. Two copies over HTTP are about a tenth f
 
 The p99 of a store on the mapped pool is about a tenth higher. The first build also installed the packages, so the last row overstates the gain of the compiled driver.
 All changes were timed together, so the gain in the replicated row is not attributed to one of them.
+
+b4ad618d, which has the later fixes too, ran in the same way:
+
+| | 19255a7 | b4ad618d |
+|---|---|---|
+| Mapped, mount | 27,349, 26,890, 25,455 | 25,007, 25,610, 26,207 |
+| Mapped, HTTP | 443,971, 434,566, 438,509 | 426,516, 430,255, 422,217 |
+| One server, mount | 6,061, 6,077, 5,942 | 6,054, 6,138, 6,236 |
+| One server, HTTP | 79,220, 80,553, 78,198 | 79,420, 78,060, 77,348 |
+| Three replicated members, mount | 3,802, 3,734, 3,749 | 3,820, 3,769, 3,889 |
+| Three replicated members, HTTP | 26,133, 26,705, 26,058 | 30,778, 30,784, 31,372 |
+
+The cause of the 3% was not isolated. The candidates are the indirect call of the compiled driver, `CacheStore`, and the `ETag` of each response.
