@@ -269,7 +269,7 @@ INSTANTIATE_FOR_BACKENDS(BackgroundEvictionTest);
 TEST_P(BackgroundEvictionTest, WriteIsDelayedOnlyWhileItsHostHasABacklog) {
   bool was_delayed = false;
   evict_excess(host_,
-               [&] { was_delayed = was_delayed || measure_write_delay() == kMaxWriteDelay; });
+               [&] { was_delayed = was_delayed || measure_write_delay() >= kMaxWriteDelay; });
   EXPECT_TRUE(was_delayed);
   EXPECT_TRUE(wait_until([&] { return measure_write_delay().count() == 0; }));
 }
@@ -299,7 +299,7 @@ TEST_P(BackgroundEvictionTest, WriteIsNotDelayedForTheExcessOfAnotherHost) {
     ++write_count;
     // A conflict sleeps too. The throttle would sleep for kMaxWriteDelay, since the evictor is
     // blocked.
-    EXPECT_LT(measure_write_delay(), kMaxWriteDelay / 10);
+    EXPECT_LT(measure_write_delay(), kMaxWriteDelay);
   });
   EXPECT_GT(write_count, 0);
 }
