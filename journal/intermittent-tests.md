@@ -102,3 +102,8 @@ The campaigns on virtual machines are in [fault-test-runs.md](fault-test-runs.md
 | Every machine is destroyed and replaced under a new name | `MachineFaults.replica-replacement` |
 
 A power loss is a partition followed by SIGKILL, so that no peer gets a reset. The host's clients survive it. The replacements do not overlap.
+
+## A directory that was freed during a set-up
+
+`access/cut_off_unprivileged_daemon_grants_flock` ended with ESTALE in its set-up, in one of three whole runs. By its logs, the mapped host opened the removed directory only after its first `flock` had waited for
+the remote hosts to expire. An expired host's hazard slots are ignored, and an `O_PATH` descriptor has none, so the directory could be freed, as documented. The script now opens all directories before the first `flock`. Its assertions are the same.

@@ -82,8 +82,11 @@ def test_outage(binary, is_control):
         time.sleep(3)
         cluster.server.send_signal(signal.SIGSTOP)
         try:
-            for case in CASES:
-                fcntl.flock(os.open(f"/proc/self/fd/{paths[case]}", os.O_RDONLY), fcntl.LOCK_EX)
+            # The first lock waits until the remote hosts have expired. From then on, only an open
+            # descriptor of this host keeps the removed directory from being freed.
+            holders = [os.open(f"/proc/self/fd/{paths[case]}", os.O_RDONLY) for case in CASES]
+            for holder in holders:
+                fcntl.flock(holder, fcntl.LOCK_EX)
             wait_until(lambda: all(map(is_lock_refused, descriptors.values())), 30)
             cases = [case for case in CASES if not is_lock_refused(descriptors[case])]
         finally:
