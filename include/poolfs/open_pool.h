@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "poolfs/result.h"
 
@@ -23,13 +24,19 @@ struct PoolOptions {
   std::optional<std::chrono::milliseconds> reconnect_timeout = kDefaultReconnectTimeout;
 };
 
-// A memory server, as one process has seen it since open_pool().
+struct ServerRoundTrip {
+  std::string address;               // HOST:PORT.
+  std::chrono::microseconds time{};  // A moving average.
+};
+
+// A memory server or a pair of replicas, as one process has seen it since open_pool().
 struct ServerStatus {
   std::string url;
   bool is_connected = true;
   bool is_timed_out = false;  // The current outage has outlasted `reconnect_timeout`.
   uint64_t outage_count = 0;
   std::chrono::milliseconds outage_duration{};  // Of all outages, the current one included.
+  std::vector<ServerRoundTrip> round_trips{};   // One for each server of `url`.
 };
 
 // `location` is a pool file, a DAX device or tcp://HOST:PORT. For a striped pool it lists the
