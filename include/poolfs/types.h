@@ -87,16 +87,25 @@ struct Caller {
   // A write or truncation clears a file's set-ID bits even for user 0. So does an empty
   // AttributeUpdate by a caller that may change the mode.
   bool should_clear_set_id_bits = false;
+  // The access token that has admitted the caller, or 0. It takes the place of `uid` in an Origin.
+  uint32_t token_id = 0;
+
+  uint32_t get_creator_id() const { return token_id != 0 ? token_id : uid; }
 };
+
+// The range of Caller::token_id. Linux systems assign no user ID from it.
+inline constexpr uint32_t kFirstTokenId = 0xE0000000;
+inline constexpr uint32_t kTokenIdCount = uint32_t{1} << 28;
 
 // Who created an inode, and when. It never changes. All fields are 0 for an inode of the base image
 // or of version 1.0.
 struct Origin {
   Timestamp birth_time = 0;
-  uint32_t uid = 0;
+  uint32_t uid = 0;      // Caller::get_creator_id().
   uint32_t host_id = 0;  // compute_host_id() of the name of the creating host.
 
   bool is_known() const { return birth_time != 0; }
+  bool has_token() const { return uid - kFirstTokenId < kTokenIdCount; }
   bool operator==(const Origin&) const = default;
 };
 

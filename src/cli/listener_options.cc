@@ -41,6 +41,27 @@ void add_http_options(CLI::App& command, http::Options& options, http::Options& 
                       "load balancer's idle timeout");
 }
 
+void add_access_options(CLI::App& command, AccessOptions& options) {
+  CLI::Option* certificate =
+      command
+          .add_option("--tls-cert", options.tls_certificate_file,
+                      "Serve TLS on every cache listener, with this PEM certificate chain. A "
+                      "changed file is reloaded")
+          ->type_name("FILE");
+  CLI::Option* key =
+      command.add_option("--tls-key", options.tls_key_file, "The PEM private key for --tls-cert")
+          ->type_name("FILE")
+          ->needs(certificate);
+  certificate->needs(key);
+  command
+      .add_option("--access-log", options.access_log_file,
+                  "Append a line of JSON for each request of a cache listener. - is stdout")
+      ->type_name("FILE");
+  command.add_flag("--allow-anonymous", options.should_allow_anonymous,
+                   "On a loopback address without a token file, admit clients without a token "
+                   "even after the pool's first `poolfs token create`");
+}
+
 void add_content_cache_option(CLI::App& command, uint64_t& size) {
   add_size_option(command, "--content-cache", size,
                   "Memory for copies of cache entries from a memory server, rounded down to a "

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/daemon_process.h"
+#include "frontend/access/access_services.h"
 #include "frontend/http/server.h"
 #include "metrics/mount_monitor.h"
 
@@ -32,6 +33,7 @@ void finish_requests(const Servers& servers, std::chrono::milliseconds timeout) 
 Result<void> run_gateway(const std::string& pool_location, const PoolOptions& pool_options,
                          const GatewayOptions& options) {
   prepare_daemon_process();
+  const auto access = TRY(AccessServices::open(options.access_options));
   std::vector<http::Listener> listeners =
       TRY(http::open_listeners(options.http_options, options.read_only_http_options));
   if (listeners.empty())
@@ -49,6 +51,7 @@ Result<void> run_gateway(const std::string& pool_location, const PoolOptions& po
   monitor->add_metric_sources(statistics.make_metric_sources());
   TRY(monitor->set_description(
       fmt::format("gateway on {}, version {}", listeners.front().url, POOLFS_VERSION)));
+  const std::jthread token_poller = TRY(access->start_polling(*file_system));
   join_watcher = {};
 
   Servers servers;

@@ -1,12 +1,14 @@
 // The process behind `poolfs gateway`: a host that serves cache trees over HTTP, without a mount.
 #pragma once
 
+#include "frontend/access/options.h"
 #include "frontend/http/options.h"
 #include "poolfs/open_pool.h"
 
 namespace poolfs {
 
 struct GatewayOptions {
+  AccessOptions access_options;
   http::Options http_options;
   http::Options read_only_http_options;
   uint64_t content_cache_size = uint64_t{512} << 20;

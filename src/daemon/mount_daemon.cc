@@ -63,6 +63,7 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   mount_point_ = predecessor
                      ? predecessor->get_mount_point()
                      : TRY(fuse::prepare_mount_point(options_.mount_point, options_.mount_options));
+  access_ = TRY(AccessServices::open(options_.access_options));
   auto http_listeners = TRY(open_http_listeners(options_, mount_point_));
   // After the listeners, since one that is opened read-only would stay so after `remount,rw`.
   if (predecessor) predecessor->add_restrictions(options_.mount_options);
@@ -77,6 +78,7 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   if (predecessor)
     TRY(predecessor->check_same_pool(*file_system_, TRY(read_pool_status(pool)), pool_location));
   const Attributes root = TRY(file_system_->get_attributes({}, kRootInode));
+  token_poller_ = TRY(access_->start_polling(*file_system_));
   monitor_ = TRY(MountMonitor::start(*file_system_, latencies_, options_.metrics_address));
   TRY(start_fuse_session(root));
   const std::string& transport = session_->get_transport_description();

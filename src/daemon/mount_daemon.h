@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "frontend/access/access_services.h"
 #include "frontend/fuse/bypass_handler.h"
 #include "frontend/fuse/identity_handler.h"
 #include "frontend/fuse/pool_handler.h"
@@ -25,6 +26,7 @@ struct MountDaemonOptions {
   std::string metrics_address;
   http::Options http_options;
   http::Options read_only_http_options;
+  AccessOptions access_options;
 };
 
 class MountDaemon {
@@ -49,7 +51,9 @@ class MountDaemon {
   std::filesystem::path mount_point_;
   // In the order of startup. Each may refer to earlier ones, and so ends before them.
   http::Statistics http_statistics_;
+  std::unique_ptr<AccessServices> access_;
   std::unique_ptr<FileSystem> file_system_;
+  std::jthread token_poller_;
   LatencyHistograms latencies_{fuse::get_opcode_names()};
   std::unique_ptr<MountMonitor> monitor_;
   std::unique_ptr<fuse::KernelMount> mount_;

@@ -20,6 +20,7 @@ void define_gateway(CLI::App& program) {
       "127.0.0.1:7470");
   add_pool_arguments(command, arguments->pool);
   add_http_options(command, options.http_options, options.read_only_http_options);
+  add_access_options(command, options.access_options);
   command.add_flag("--allow-other", options.http_options.should_allow_other,
                    "Serve the other users of this machine too, subject to file permissions");
   add_duration_option(command, "--shutdown-timeout", options.shutdown_timeout,

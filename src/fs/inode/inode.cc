@@ -117,7 +117,7 @@ Inode create_inode(Context& context, uint32_t mode, uint32_t gid) {
                      .uid = context.caller.uid,
                      .gid = gid,
                      .link_count = 1,
-                     .origin = {time, context.caller.uid, context.host.get_id()}},
+                     .origin = {time, context.caller.get_creator_id(), context.host.get_id()}},
           .root = {},
           .entry = make_unique_entry(context.layout, {RecordKind::kInode, number}),
           .initial_times = {time, time, time}};

@@ -75,7 +75,7 @@ auto compute_entry_permissions(const Context& context, const Inode& directory) {
 }
 
 Origin make_origin(Context& context) {
-  return {context.get_time(), context.caller.uid, context.host.get_id()};
+  return {context.get_time(), context.caller.get_creator_id(), context.host.get_id()};
 }
 
 // Storing the inode writes its table slot, so a reclaimer that has loaded it as an orphan

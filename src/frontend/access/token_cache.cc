@@ -1,0 +1,84 @@
+#include "frontend/access/token_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/thread/interruptible_sleep.h"
+
+namespace poolfs {
+namespace {
+
+// Unlike std::chrono::steady_clock, this includes the time in which the machine is suspended.
+std::chrono::nanoseconds get_time_since_boot() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+// The table may be newer than `version_`, which only causes another load.
+Result<std::shared_ptr<const TokenTable>> TokenCache::load_table(
+    FileSystem& file_system, const std::stop_token& stop_token) {
+  const TokenFileVersion version = TRY(load_token_file_version(file_system, stop_token));
+  if (version == version_) return table_;
+  has_seen_table_ = true;
+  auto table = std::make_shared<const TokenTable>(TRY(load_token_table(file_system, stop_token)));
+  version_ = version;
+  return table;
+}
+
+Result<void> TokenCache::refresh_table(FileSystem& file_system, const std::stop_token& stop_token) {
+  const std::chrono::nanoseconds start_time = get_time_since_boot();
+  const auto table = load_table(file_system, stop_token);
+  const std::lock_guard lock(mutex_);
+  file_system_ = &file_system;
+  if (table) {
+    table_ = *table;
+    expiry_time_ = start_time + kMaxAge;
+    refresh_result_ = {};
+  } else {
+    if (refresh_result_ && has_seen_table_ && !stop_token.stop_requested())
+      spdlog::warn("cannot confirm the token table: {}", describe_error(table.error()));
+    // A listener must not take the code for a decision, or for a missing object.
+    Error error = table.error();
+    error.message = describe_error(error);
+    error.code = EIO;
+    refresh_result_ = add_error_context("cannot confirm the token table", std::move(error));
+  }
+  ++refresh_count_;
+  refresh_finished_.notify_all();
+  return refresh_result_;
+}
+
+void TokenCache::poll_table(FileSystem& file_system, const std::stop_token& stop_token) {
+  std::chrono::nanoseconds delay = kPollInterval;
+  while (sleep_unless_stopped(delay, stop_token)) {
+    const std::chrono::nanoseconds start_time = get_time_since_boot();
+    std::ignore = refresh_table(file_system, stop_token);
+    delay = start_time + kPollInterval - get_time_since_boot();
+  }
+}
+
+Result<TokenCache::CurrentTable> TokenCache::get_current_table(bool may_wait,
+                                                               const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  // A confirmation that is recent enough for the call's start stays so while the call waits.
+  const std::chrono::nanoseconds call_time = get_time_since_boot();
+  const uint64_t initial_refresh_count = refresh_count_;
+  const auto is_current = [&] { return call_time < expiry_time_; };
+  if (!is_current()) {
+    if (!may_wait) return make_error(EWOULDBLOCK);
+    const auto has_result = [&] {
+      return is_current() || (refresh_count_ != initial_refresh_count && !refresh_result_);
+    };
+    if (!refresh_finished_.wait(lock, stop_token, has_result)) return make_error(EINTR);
+    if (!is_current()) return tl::make_unexpected(refresh_result_.error());
+  }
+  CurrentTable current{table_};
+  FileSystem* const file_system = file_system_;
+  lock.unlock();
+  current.pool_time = file_system->get_time();
+  return current;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,29 @@
+// The file that holds a pool's TokenTable. It only grows, by one atomic append for each change.
+#pragma once
+
+#include "frontend/access/token_table.h"
+#include "poolfs/file_system.h"
+
+namespace poolfs {
+
+// Identifies the content of the file. `inode` is 0 if the pool has no token table.
+struct TokenFileVersion {
+  InodeNumber inode{};
+  uint64_t content_version = 0;
+
+  bool operator==(const TokenFileVersion&) const = default;
+};
+
+// One lookup.
+Result<TokenFileVersion> load_token_file_version(FileSystem& file_system,
+                                                 const std::stop_token& stop_token = {});
+// The result is empty if the pool has no token table.
+Result<TokenTable> load_token_table(FileSystem& file_system,
+                                    const std::stop_token& stop_token = {});
+
+// Returns the secret of the new token. Ignores `token.hash` and `token.creation_time`.
+Result<std::string> create_token(FileSystem& file_system, AccessToken token);
+// Succeeds for a token that is revoked already.
+Result<void> revoke_token(FileSystem& file_system, std::string_view name);
+
+}  // namespace poolfs

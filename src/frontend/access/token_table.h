@@ -1,0 +1,68 @@
+// The access tokens of a pool, as a log of text lines. See journal/access-tokens.md.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "common/result.h"
+#include "poolfs/types.h"
+
+namespace poolfs {
+
+enum class AccessMode : uint8_t { kRead, kWrite };  // A token with kWrite may also read.
+
+// The SHA-256 of a secret.
+using TokenHash = std::array<uint8_t, 32>;
+
+// The start of every secret that generate_token_secret() returns.
+inline constexpr std::string_view kTokenSecretPrefix = "pfs_";
+
+struct AccessToken {
+  std::string name;
+  TokenHash hash{};
+  AccessMode mode = AccessMode::kRead;
+  std::vector<std::string> trees{};  // Results of normalize_tree_path().
+  Timestamp creation_time = 0;
+  Timestamp expiry_time = 0;  // 0 means never.
+  bool is_revoked = false;
+
+  bool is_expired(Timestamp time) const { return expiry_time != 0 && time >= expiry_time; }
+  // True if the path with `components` is one of `trees`, or is below one.
+  bool covers_path(std::span<const std::string> components) const;
+  bool operator==(const AccessToken&) const = default;
+};
+
+class TokenTable {
+ public:
+  // Fails with EIO unless `text` is a sequence of results of the two format functions.
+  static Result<TokenTable> parse(std::string_view text);
+
+  // Each returns the text to append to this table. A name can be reused after its revocation.
+  Result<std::string> format_creation(const AccessToken& token) const;
+  Result<std::string> format_revocation(std::string_view name) const;
+
+  // The latest token of each name, by compute_token_id().
+  const std::map<uint32_t, AccessToken>& get_tokens() const { return tokens_; }
+  // Returns null for an unknown or revoked secret.
+  const AccessToken* find_token(const TokenHash& hash) const;
+
+ private:
+  Result<void> apply_line(std::string_view line);
+  Result<void> check_creation(const AccessToken& token) const;
+  Result<void> check_revocation(std::string_view name) const;
+
+  std::map<uint32_t, AccessToken> tokens_;
+  std::map<TokenHash, uint32_t> token_ids_;  // Without the revoked tokens.
+};
+
+std::string generate_token_secret();
+TokenHash compute_token_hash(std::string_view secret);
+// Returns the value for Caller::token_id.
+uint32_t compute_token_id(std::string_view name);
+Result<void> check_token_name(std::string_view name);
+// Returns `path` with one slash before each component, or "/" for the root of the pool.
+Result<std::string> normalize_tree_path(std::string_view path);
+const char* get_access_mode_name(AccessMode mode);
+
+}  // namespace poolfs
