@@ -183,10 +183,11 @@ class FileSystem {
   Result<FileContent> read_file(const Caller& caller, std::string_view path,
                                 std::span<std::byte> buffer, bool requires_cache_tree = false,
                                 std::optional<File>* opened_file = nullptr);
-  // Returns the size of the file at each of `paths`, and fails like read_file() with
-  // `requires_cache_tree`. The use of each file is in the pool when the call returns. Not atomic
-  // across the files. A remote host handles many files in one round trip.
-  Result<std::vector<uint64_t>> use_files(const Caller& caller, std::span<const std::string> paths);
+  // Returns the size of the file at each of `paths`, or nothing if that is no regular file in a
+  // cache tree that the caller may read. The use of each file is in the pool when the call returns.
+  // Not atomic across the files. A remote host handles many files in one round trip.
+  Result<std::vector<std::optional<uint64_t>>> use_files(const Caller& caller,
+                                                         std::span<const std::string> paths);
   Result<Attributes> get_attributes(const Caller& caller, InodeNumber inode);
   // chmod, chown, truncate and utimens. The link count of the result is from the change or later.
   Result<Attributes> set_attributes(const Caller& caller, InodeNumber inode,

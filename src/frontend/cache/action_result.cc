@@ -124,7 +124,7 @@ Result<void> use_blobs(const CacheRequest& request, const BazelCache& cache, std
   std::vector<std::string> paths;
   paths.reserve(blobs.size());
   for (const Digest& blob : blobs) paths.push_back(cache.format_path(kBlobDirectory, blob.hash));
-  const std::vector<uint64_t> sizes = TRY(request.store.record_uses(request.caller, paths));
+  const auto sizes = TRY(request.store.record_uses(request.caller, paths));
   if (!std::ranges::equal(sizes, blobs, {}, {}, &Digest::size)) return make_error(ENOENT);
   return {};
 }

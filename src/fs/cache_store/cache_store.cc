@@ -18,13 +18,6 @@ Result<void> CacheStore::remove_object(const Caller& caller, const ObjectPath& p
   return make_error(ENOENT);
 }
 
-Result<std::vector<uint64_t>> CacheStore::record_uses(const Caller& caller,
-                                                      std::span<const std::string> paths) const {
-  auto sizes = file_system_.use_files(caller, paths);
-  if (!sizes && is_missing_object(sizes.error())) return make_error(ENOENT);
-  return sizes;
-}
-
 Result<Attributes> CacheStore::get_attributes(const Caller& caller, const ObjectPath& path) const {
   const auto location = ObjectAccess{file_system_, caller, path}.find_location(path.get_depth());
   if (!location && location.error().code == EPERM) return make_error(ENOENT);

@@ -36,9 +36,12 @@ class CacheStore {
   // Fails with EISDIR for a directory. Only `condition.allows_existing` matters.
   Result<void> remove_object(const Caller& caller, const ObjectPath& path,
                              PublishCondition condition = {}) const;
-  // Returns the size of each object. Their uses are in the pool when the call returns.
-  Result<std::vector<uint64_t>> record_uses(const Caller& caller,
-                                            std::span<const std::string> paths) const;
+  // Returns the size of each object that exists and is readable. Their uses are in the pool when
+  // the call returns.
+  Result<std::vector<std::optional<uint64_t>>> record_uses(
+      const Caller& caller, std::span<const std::string> paths) const {
+    return file_system_.use_files(caller, paths);
+  }
 
   // For an object, or a directory of a cache tree. It is no use of the object.
   Result<Attributes> get_attributes(const Caller& caller, const ObjectPath& path) const;

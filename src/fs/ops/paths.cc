@@ -29,6 +29,12 @@ bool is_lookup_result(const Error& error) {
   return error.code == ENOENT || error.code == EACCES || error.code == ENAMETOOLONG;
 }
 
+// True if a path leads to no regular file of a cache tree that the caller may read.
+bool is_unusable_file(const Error& error) {
+  return is_lookup_result(error) ||
+         std::ranges::count(std::array{ENOTDIR, EXDEV, ELOOP, EISDIR, ENXIO}, error.code) > 0;
+}
+
 // One attempt of resolve_paths(). It first finds every inode and prefetches the words of its
 // attributes, so that a remote host loads all of those in the batch that validates.
 class PathResolver {
@@ -131,7 +137,9 @@ class PathResolver {
 Result<void> fetch_last_names(Context& context, std::span<const std::string> paths) {
   std::pmr::vector<EntryKey> keys(context.txn.get_arena());
   for (const std::string& path : paths) {
-    const auto [parent, entry_name] = TRY(find_parent(context, path));
+    const auto location = find_parent(context, path);
+    if (!location && is_unusable_file(location.error())) continue;
+    const auto [parent, entry_name] = TRY(location);
     keys.push_back({RecordKind::kName, parent.record.number, entry_name});
   }
   return fetch_entries(context.txn, keys);
@@ -249,9 +257,9 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
   return content;
 }
 
-Result<std::vector<uint64_t>> FileSystem::use_files(const Caller& caller,
-                                                    std::span<const std::string> paths) {
-  std::vector<uint64_t> sizes;
+Result<std::vector<std::optional<uint64_t>>> FileSystem::use_files(
+    const Caller& caller, std::span<const std::string> paths) {
+  std::vector<std::optional<uint64_t>> sizes;
   for (size_t start = 0; start < paths.size();) {
     const auto group = paths.subspan(start, std::min(paths.size() - start, kFilesPerLookup));
     const auto find_unused_inodes = [&](Context& context) -> Result<std::vector<InodeNumber>> {
@@ -259,10 +267,12 @@ Result<std::vector<uint64_t>> FileSystem::use_files(const Caller& caller,
       sizes.resize(start);
       std::vector<InodeNumber> inodes;
       for (const std::string& path : group) {
-        const Inode inode =
-            TRY(find_regular_file(context, path, true, DependentReadScope::kMetadata));
-        TRY(check_permission(caller, inode, R_OK));
-        sizes.push_back(inode.record.size);
+        sizes.emplace_back();
+        const auto file = find_regular_file(context, path, true, DependentReadScope::kMetadata);
+        if (!file && is_unusable_file(file.error())) continue;
+        const Inode inode = TRY(file);
+        if (!check_permission(caller, inode, R_OK)) continue;
+        sizes.back() = inode.record.size;
         if (needs_last_use(context, inode)) inodes.push_back(inode.record.number);
       }
       return inodes;
