@@ -21,6 +21,7 @@ struct HostStatus {
   HostState state = HostState::kFree;
   bool is_remote = false;
   uint64_t incarnation = 0;
+  uint32_t highest_level = 0;  // Of its program.
   std::string host_name;
   uint32_t pid = 0;
   std::string description;
@@ -34,12 +35,14 @@ struct HostStatus {
 
 struct PoolStatus {
   uint32_t format_version = 0;
+  uint32_t active_level = 0;  // See docs/upgrades.md.
   uint64_t pool_size = 0;
   uint64_t image_size = 0;
   uint32_t max_hosts = 0;
   std::chrono::milliseconds lease{};
   Timestamp time = 0;  // The pool time of the latest tick of any host.
   SpaceUsage space;
+  std::vector<SpaceUsage> partition_spaces;  // Empty unless the pool has several partitions.
   // Element i counts the sampled home buckets for which a miss reads i + 2 buckets.
   std::vector<uint64_t> probe_length_histogram;
   uint64_t orphan_count = 0;  // Removed inodes that are open or await reclamation.

@@ -1,6 +1,7 @@
 #include "admin/pool_member.h"
 
 #include "admin/mkfs/new_pool_file.h"
+#include "format/level_word.h"
 #include "poolfs/make_pool.h"
 
 namespace poolfs {
@@ -24,6 +25,15 @@ Result<std::unique_ptr<PoolContext>> attach_member(std::shared_ptr<Pool> member,
                                                    Environment& environment) {
   const Layout layout = TRY(decode_superblock(*member, TRY(fetch_unchecked_superblock(*member))));
   return std::make_unique<PoolContext>(std::move(member), layout, environment, true);
+}
+
+Result<void> check_stored_level(const MappedPool& member) {
+  Superblock superblock;
+  member.get_memory().try_read({}, get_writable_bytes(superblock));
+  const Result<Layout> layout = decode_superblock(member, superblock);
+  if (!layout || superblock.label.member_index != 0) return {};
+  const Word word = TRY(member.get_memory().load_word(LevelWord::get_address(*layout)));
+  return LevelWord::decode(word.value).check_support(member.get_location(), get_highest_level());
 }
 
 Result<void> set_replication_feature(const MappedPool& member, bool is_replicated) {

@@ -7,6 +7,7 @@
 #include "fs/reclaim/reclaim.h"
 #include "fs/reclaim/space_usage.h"
 #include "fs/usage/tree_records.h"
+#include "host/pool_level.h"
 #include "host/worker/worker_ownership.h"
 #include "pool/mapped/mapped_pool.h"
 #include "poolfs/admin.h"
@@ -77,6 +78,7 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
   const Geometry& geometry = pool_context->layout.get_geometry();
   PoolStatus status;
   status.format_version = kFormatVersion;
+  status.active_level = TRY(load_active_level(connection));
   status.pool_size = geometry.pool_size;
   status.image_size = geometry.image_size;
   status.max_hosts = geometry.max_hosts;
@@ -110,6 +112,7 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
     host.state = record.state;
     host.is_remote = record.is_remote;
     host.incarnation = record.incarnation;
+    host.highest_level = get_incarnation_level(record.incarnation);
     const auto heartbeat = Heartbeat::decode(heartbeats[index]);
     host.heartbeat_time = heartbeat.wall_time;
     host.clock_skew = std::chrono::nanoseconds(heartbeat.get_skew());

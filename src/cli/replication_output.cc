@@ -16,6 +16,7 @@ nlohmann::ordered_json make_replica_json(const ReplicaReport& replica) {
   return {{"address", replica.address},
           {"role", get_role_name(status.role)},
           {"file_state", get_file_state_name(status.record.state)},
+          {"highest_level", status.highest_level},
           {"term", status.record.term},
           {"failover_count", status.failover_count},
           {"file_size", status.identity.file_size},

@@ -5,6 +5,8 @@
 
 #include <functional>
 
+#include "format/level_word.h"
+
 namespace poolfs {
 namespace {
 
@@ -16,6 +18,12 @@ Result<void> check_label(const Superblock& superblock, const Layout& layout) {
   }
   return make_error(EINVAL, "member {} of {} with stripes of {} bytes does not fit the data heap",
                     label.member_index, label.geometry.member_count, label.geometry.stripe_size);
+}
+
+Result<void> check_active_level(const Pool& pool, PoolReader& reader, const Layout& layout) {
+  uint64_t value = 0;
+  TRY(reader.read_bytes(LevelWord::get_address(layout), get_writable_bytes(value)));
+  return LevelWord::decode(value).check_support(pool.get_location(), get_highest_level());
 }
 
 }  // namespace
@@ -143,6 +151,7 @@ Result<Layout> read_superblock(const Pool& pool, PoolReader& reader) {
                       location, superblock.label.member_index,
                       superblock.label.geometry.member_count);
   }
+  if (layout) TRY(check_active_level(pool, reader, *layout));
   return layout;
 }
 

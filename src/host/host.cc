@@ -8,6 +8,7 @@
 #include "format/clock_words.h"
 #include "host/loan_record.h"
 #include "host/pool_features.h"
+#include "host/pool_level.h"
 #include "txn/damaged_intents.h"
 
 namespace poolfs {
@@ -18,8 +19,6 @@ constexpr uint32_t kMinHazardCount = 16;
 // host is recovering looks live, and is free soon afterwards.
 constexpr std::chrono::milliseconds kRecordWait{100};
 constexpr int kMaxRecordWaitCount = 50;
-// One of them is set in each incarnation of the versions up to 1.2, and in no other.
-constexpr uint64_t kOlderVersionBits = 7;
 
 // Declares dead every host whose process on this machine is gone.
 Result<void> declare_gone_hosts(ReconnectingConnection& connection) {
@@ -41,7 +40,7 @@ Result<void> check_host_versions(ReconnectingConnection& connection,
                                  std::span<const HostWords> hosts) {
   const auto older_host = std::ranges::find_if(hosts, [](const HostWords& words) {
     const HostRecord record = words.get_record();
-    return record.is_joined() && (record.incarnation & kOlderVersionBits) != 0;
+    return record.is_joined() && is_legacy_incarnation(record.incarnation);
   });
   // No older host joins once the feature bits are set, so its record is then a damaged one.
   if (older_host == hosts.end() || TRY(has_host_features(connection))) return {};
@@ -82,9 +81,7 @@ Host::Host(const ReconnectingConnection& connection, HostIndex index, uint64_t i
 Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, HostIndex index,
                                           const Word& word, std::string_view description) {
   Environment& environment = connection.get_pool_context().environment;
-  const uint64_t incarnation =
-      (extract_bits(environment.generate_random(), 0, HostRecord::kIncarnationBits) | 8) &
-      ~kOlderVersionBits;
+  const uint64_t incarnation = make_incarnation(environment.generate_random(), get_highest_level());
   // Lock the state file before claiming the record. After a crash at any later point, other
   // processes find the file unlocked, which proves that the record's owner is gone.
   auto liveness_lock = TRY(environment.acquire_liveness_lock(incarnation));
@@ -100,6 +97,11 @@ Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, Ho
   if (!HostRecord::decode(TRY(std::move(new_word)).value).is_joined_as(incarnation)) {
     environment.remove_liveness_evidence(incarnation);
     return nullptr;
+  }
+  if (const Result<void> support = confirm_level(connection, get_highest_level()); !support) {
+    // A host of the active level recovers the record.
+    if (support.error().code == EPROTONOSUPPORT) TRY(declare_dead(connection, index, incarnation));
+    return tl::make_unexpected(support.error());
   }
   auto host = std::make_unique<Host>(connection, index, incarnation, std::move(liveness_lock));
   auto heartbeat =

@@ -2,6 +2,7 @@
 
 #include "fs/directory/shards.h"
 #include "fs/lifecycle/joined_volume.h"
+#include "host/pool_level.h"
 
 namespace poolfs {
 namespace {
@@ -69,6 +70,7 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& su
     TRY(swap_word(connection, layout.get_host_word(HostIndex{index}), {}, 0));
   }
   TRY(initialize_root(pool_context));
+  TRY(raise_active_level(connection, get_highest_level()));
   // The trailer belongs to a file, so it has no offset in a pool of several members.
   if (pool->get_member_count() == 1) {
     auto trailer_stores = make_trailer_stores(

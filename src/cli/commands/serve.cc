@@ -115,6 +115,7 @@ Result<int> serve_replicas(const ServeArguments& arguments) {
 
 Result<int> serve_single_copy(const ServeArguments& arguments) {
   const auto pool = TRY(MappedPool::open_path(arguments.pool_path));
+  TRY(check_stored_level(*pool));
   ServerOptions options = arguments.options.server;
   // check-fabric needs a server for a zero-filled pool. Every other client refuses such a pool.
   const auto pool_context = attach_pool(pool, get_system_environment());

@@ -80,6 +80,7 @@ void print_json_status(const std::string& location, const PoolStatus& status,
                      {"is_remote", host.is_remote},
                      // A string, because many JSON readers round 64-bit numbers.
                      {"incarnation", fmt::format("{:016x}", host.incarnation)},
+                     {"highest_level", host.highest_level},
                      {"host_name", host.host_name},
                      {"pid", host.pid},
                      {"description", host.description},
@@ -93,6 +94,7 @@ void print_json_status(const std::string& location, const PoolStatus& status,
   nlohmann::ordered_json report(
       {{"pool", location},
        {"format_version", status.format_version},
+       {"active_level", status.active_level},
        {"pool_size", status.pool_size},
        {"image_size", status.image_size},
        {"block_size", kBlockSize},
@@ -161,6 +163,13 @@ void print_text_status(const std::string& location, const PoolStatus& status) {
              get_max_probe_length(status.probe_length_histogram), status.orphan_count,
              status.hosts.size(), status.max_hosts);
   if (!status.hosts.empty()) print_host_table(status);
+  const auto upgraded_count = std::ranges::count_if(status.hosts, [&](const HostStatus& host) {
+    return host.highest_level > status.active_level;
+  });
+  if (upgraded_count == 0) return;
+  fmt::print(
+      "level {} is active, and {} of {} hosts support a later one; see `poolfs upgrade --help`\n",
+      status.active_level, upgraded_count, status.hosts.size());
 }
 
 // Opens `pool` if it is null. Prints the replicas even if the pool is unreadable.

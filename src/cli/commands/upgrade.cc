@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "poolfs/admin.h"
+#include "tools/replicas/activate_level.h"
 
 namespace poolfs {
 namespace {
@@ -8,6 +9,7 @@ struct UpgradeArguments {
   PoolArguments pool;
   UpgradeOptions options;
   bool adds_only_checksums = false;
+  bool should_activate = false;
 };
 
 Result<int> add_base_checksums(const PoolArguments& pool) {
@@ -18,7 +20,26 @@ Result<int> add_base_checksums(const PoolArguments& pool) {
   return kExitSuccess;
 }
 
+Result<int> run_activation(const PoolArguments& arguments) {
+  const auto pool = TRY(open_pool_with_timeout(arguments));
+  std::vector<MemberReport> members;
+  if (pool->is_remote()) {
+    members = fetch_member_reports(TRY(parse_pool_url(arguments.location)),
+                                   TRY(load_token_key(arguments.options.token_file)),
+                                   {.timeout = kCommandReconnectTimeout});
+  }
+  const uint32_t previous_level = TRY(activate_highest_level(pool, members));
+  if (previous_level == get_highest_level()) {
+    fmt::print("{}: level {} is already active\n", arguments.location, previous_level);
+  } else {
+    fmt::print("{}: raised the active level from {} to {}\n", arguments.location, previous_level,
+               get_highest_level());
+  }
+  return kExitSuccess;
+}
+
 Result<int> run_upgrade(const UpgradeArguments& arguments) {
+  if (arguments.should_activate) return run_activation(arguments.pool);
   if (arguments.adds_only_checksums) return add_base_checksums(arguments.pool);
   const std::string& location = arguments.pool.location;
   const UpgradeReport report = TRY(upgrade_pool(location, arguments.options));
@@ -41,20 +62,27 @@ Result<int> run_upgrade(const UpgradeArguments& arguments) {
 
 void define_upgrade(CLI::App& program) {
   auto arguments = std::make_shared<UpgradeArguments>();
-  CLI::App& command = add_command(program, "upgrade",
-                                  "Convert a pool of an earlier format in place, and add checksums "
-                                  "to its base image. Unmount it on every host and stop its server "
-                                  "first. After an interruption, run it again",
-                                  "poolfs upgrade /dev/dax0.0 --fence-hosts");
+  CLI::App& command =
+      add_command(program, "upgrade",
+                  "Convert a pool of an earlier format in place, and add checksums "
+                  "to its base image. Unmount it on every host and stop its server "
+                  "first. After an interruption, run it again",
+                  "poolfs upgrade /dev/dax0.0 --fence-hosts\n"
+                  "poolfs upgrade tcp://cache0+cache1+cache2 --activate --token-file token");
   command
       .add_option("POOL", arguments->pool.location,
-                  "Pool file or DAX device, or with --base-checksums also a URL")
+                  "Pool file or DAX device, or with --activate or --base-checksums also a URL")
       ->required();
   command.add_flag("--fence-hosts", arguments->options.should_fence_hosts,
                    "Declare every host dead that has not left the pool. Power off those that map "
                    "it first: if one resumes, it corrupts the pool. Required for a DAX device");
   command.add_flag("--base-checksums", arguments->adds_only_checksums,
                    "Only add the checksums. The pool may be in use, striped or replicated");
+  command
+      .add_flag("--activate", arguments->should_activate,
+                "Only raise the pool's active level to that of this release, once all hosts and "
+                "servers run it. The pool may be in use. Earlier releases refuse it afterwards")
+      ->excludes("--fence-hosts", "--base-checksums");
   add_token_option(command, arguments->pool.options);
   set_action(command, [arguments] { return run_upgrade(*arguments); });
 }

@@ -45,13 +45,14 @@ Nonce generate_nonce() {
 }
 
 // Reads only the field that every protocol version has at this position.
-Result<void> check_version(FrameReader& reader) {
+Result<void> check_version(FrameReader& reader, uint64_t max_version) {
   const auto version = TRY(reader.read_value<uint64_t>());
-  if (version == kProtocolVersion) return {};
-  return make_error(EPROTONOSUPPORT,
-                    "the peer speaks protocol version {}, and this poolfs version {}; upgrade the "
-                    "older one",
-                    version, kProtocolVersion);
+  if (version >= kLowestProtocolVersion && version <= max_version) return {};
+  return make_error(
+      EPROTONOSUPPORT,
+      "the peer speaks protocol version {}, and this poolfs versions {} to {}; upgrade the "
+      "older one",
+      version, kLowestProtocolVersion, get_highest_protocol_version());
 }
 
 tl::unexpected<Error> make_refusal_error(RefusalCause cause) {
@@ -59,6 +60,11 @@ tl::unexpected<Error> make_refusal_error(RefusalCause cause) {
     return make_error(
         EACCES,
         "the server reports an overwritten pool, but could not prove that it has the token");
+  }
+  if (cause == RefusalCause::kUnsupportedVersion) {
+    return make_error(EPROTONOSUPPORT,
+                      "the server no longer speaks protocol version {}; upgrade this poolfs",
+                      get_highest_protocol_version());
   }
   if (cause == RefusalCause::kNotPrimary)
     return make_error(kNotPrimary, "the replica is not the primary");
@@ -151,15 +157,17 @@ Result<Challenge> decode_challenge(const Frame& frame) {
   if (TRY(reader.read_value<decltype(Challenge::magic)>()) != Challenge{}.magic) {
     return make_error(EPROTO, "the challenge has a wrong magic number");
   }
-  TRY(check_version(reader));
+  TRY(check_version(reader, UINT64_MAX));
   return decode_message<Challenge>(FrameType::kChallenge, frame);
 }
 
 ClientHello make_client_hello(const TokenKey& key, const Challenge& challenge,
                               const ConnectionIdentity& identity,
                               const HistoryPoint& latest_point) {
-  ClientHello client_hello{
-      .identity = identity, .latest_point = latest_point, .nonce = generate_nonce()};
+  ClientHello client_hello{.version = std::min(challenge.version, get_highest_protocol_version()),
+                           .identity = identity,
+                           .latest_point = latest_point,
+                           .nonce = generate_nonce()};
   client_hello.proof = compute_client_proof(key, challenge, client_hello);
   return client_hello;
 }
@@ -168,7 +176,7 @@ Result<ClientHello> verify_client_hello(const TokenKey& key, const Challenge& ch
                                         const Frame& frame) {
   TRY(expect_frame_type(frame, FrameType::kClientHello));
   FrameReader reader(frame.body);
-  TRY(check_version(reader));
+  TRY(check_version(reader, challenge.version));
   const auto client_hello = TRY(decode_message<ClientHello>(FrameType::kClientHello, frame));
   if (!is_equal_proof(client_hello.proof, compute_client_proof(key, challenge, client_hello))) {
     return make_error(EACCES, "the client has a wrong token");

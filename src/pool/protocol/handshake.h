@@ -9,11 +9,17 @@
 #include <filesystem>
 
 #include "pool/integrity/batch_history.h"
+#include "pool/level.h"
 #include "pool/protocol/wire_format.h"
 
 namespace poolfs {
 
-inline constexpr uint64_t kProtocolVersion = 5;
+// The version of level 0. Level N has this version plus N. A connection uses the highest version
+// that both ends speak.
+inline constexpr uint64_t kLowestProtocolVersion = 5;
+inline uint64_t get_highest_protocol_version() {
+  return kLowestProtocolVersion + get_highest_level();
+}
 
 using TokenKey = std::array<uint8_t, 32>;
 using Nonce = std::array<uint8_t, 32>;
@@ -31,15 +37,15 @@ struct ConnectionIdentity {
   ConnectionPurpose purpose = ConnectionPurpose::kBatches;
 };
 
-// `magic` and `version` stay first in every protocol version.
+// The same in every protocol version, since it precedes the negotiation.
 struct Challenge {
   std::array<char, 8> magic{'p', 'o', 'o', 'l', 'f', 's', 'm', 's'};
-  uint64_t version = kProtocolVersion;
+  uint64_t version = get_highest_protocol_version();
   Nonce nonce{};
 };
 
 struct ClientHello {
-  uint64_t version = kProtocolVersion;
+  uint64_t version = kLowestProtocolVersion;  // Of the connection. First in every version.
   ConnectionIdentity identity;
   HistoryPoint latest_point;
   Nonce nonce{};
@@ -56,7 +62,13 @@ struct ServerHello {
 };
 
 // The body of a refusal.
-enum class RefusalCause : uint8_t { kWrongToken = 1, kWrongUser, kPoolOverwritten, kNotPrimary };
+enum class RefusalCause : uint8_t {
+  kWrongToken = 1,
+  kWrongUser,
+  kPoolOverwritten,
+  kNotPrimary,
+  kUnsupportedVersion
+};
 
 // The body for kPoolOverwritten. That cause ends a mount for good, so it needs a proof.
 struct OverwriteRefusal {
@@ -85,7 +97,8 @@ Result<Challenge> decode_challenge(const Frame& frame);
 ClientHello make_client_hello(const TokenKey& key, const Challenge& challenge,
                               const ConnectionIdentity& identity,
                               const HistoryPoint& latest_point = {});
-// Fails with EACCES if the client has another token.
+// Fails with EACCES if the client has another token, and with EPROTONOSUPPORT for a version that
+// this program does not speak.
 Result<ClientHello> verify_client_hello(const TokenKey& key, const Challenge& challenge,
                                         const Frame& frame);
 

@@ -5,6 +5,7 @@
 
 #include "pool/integrity/content_checksum.h"
 #include "pool/integrity/replica_record.h"
+#include "pool/level.h"
 #include "pool/protocol/wire_format.h"
 
 namespace poolfs {
@@ -41,12 +42,15 @@ struct MemberIdentity {
 
 // A replica of the same member appends its own address.
 struct StatusRequest {
+  uint64_t message_size = sizeof(StatusRequest);
   uint64_t request_id = 0;  // Of a replica: its `state_id`.
   uint64_t process_id = 0;  // 0 from a host.
   uint64_t is_stalled = 0;  // Of a host: its calls wait for the primary.
 };
 
 struct ReplicaStatusFields {
+  uint64_t message_size = sizeof(ReplicaStatusFields);
+  uint64_t highest_level = get_highest_level();
   uint64_t request_id = 0;
   uint64_t process_id = 0;  // Random, and the run ID of the process's arbiter.
   uint64_t state_id = 0;    // Random, and new with each change of the role.

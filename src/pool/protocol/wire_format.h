@@ -120,7 +120,8 @@ Result<void> expect_frame_type(const Frame& frame, FrameType expected_type);
 // Fails with EPROTO if the peer has sent more than `frame` and its `bulk_size` bytes of bulk data.
 Result<void> check_trailing_size(const Frame& frame, size_t bulk_size = 0);
 
-// Encodes a frame whose body is `message`, followed by `text`.
+// Encodes a frame whose body is `message`, followed by `text`. A message that can have a text
+// starts with its `message_size`.
 template <WireValue T>
 void encode_message(FrameType type, const T& message, ByteBuffer& buffer,
                     std::string_view text = {}) {
@@ -137,11 +138,17 @@ ByteBuffer make_frame(FrameType type, const T& message, std::string_view text = 
   return buffer;
 }
 
+// Both forms skip the fields that a later level has appended to a structure.
 template <WireValue T>
 Result<T> decode_message(FrameType expected_type, const Frame& frame, std::string& text) {
   TRY(expect_frame_type(frame, expected_type));
   FrameReader reader(frame.body);
-  const T message = TRY(reader.read_value<T>());
+  T message = TRY(reader.read_value<T>());
+  if (message.message_size < sizeof(T)) {
+    return make_error(EPROTO, "message_size is {}, but must be at least {}", message.message_size,
+                      sizeof(T));
+  }
+  TRY(reader.read_bytes(std::exchange(message.message_size, sizeof(T)) - sizeof(T)));
   const std::span<const std::byte> bytes = reader.read_remainder();
   text.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   return message;
@@ -152,7 +159,7 @@ Result<T> decode_message(FrameType expected_type, const Frame& frame) {
   TRY(expect_frame_type(frame, expected_type));
   FrameReader reader(frame.body);
   const T message = TRY(reader.read_value<T>());
-  TRY(reader.expect_end());
+  if constexpr (!std::is_class_v<T>) TRY(reader.expect_end());
   return message;
 }
 

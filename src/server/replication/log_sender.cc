@@ -71,7 +71,7 @@ void LogSender::append_ticket(const Ticket& ticket, uint32_t term) {
     }
   }
   appended_.ticket_id = ticket.id;
-  append_record(FrameType::kLogTicket, get_bytes(TicketRecord{ticket.id, term}),
+  append_record(FrameType::kLogTicket, get_bytes(TicketRecord{.id = ticket.id, .term = term}),
                 std::as_bytes(std::span(ticket.arbiter_address)));
 }
 

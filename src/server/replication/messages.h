@@ -19,6 +19,7 @@ struct Ticket {
 };
 
 struct TicketRecord {
+  uint64_t message_size = sizeof(TicketRecord);
   TicketId id;
   uint64_t term = 0;
 };

@@ -184,7 +184,8 @@ void Replica::poll_servers() {
   for (const Peer& peer : peers_.get_peers()) {
     environment_.send_request(
         peer.address,
-        make_frame(FrameType::kStatusRequest, StatusRequest{state_id_, options_.process_id},
+        make_frame(FrameType::kStatusRequest,
+                   StatusRequest{.request_id = state_id_, .process_id = options_.process_id},
                    options_.own_address));
   }
   if (run_ && (run_->join_log_ || run_->backup_log_)) {

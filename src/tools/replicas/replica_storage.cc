@@ -132,6 +132,7 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
     replica.file.is_damaged = true;
     return replica;
   }
+  TRY(check_stored_level(*pool));
   replica.pool = pool;
   replica.has_had_sums_file = (superblock.features & kPageSumsFeature) != 0;
   replica.file.memory = pool->get_memory();

@@ -106,10 +106,16 @@ TEST_F(AuthenticationTest, ClientRefusesAServerWithoutTheToken) {
 }
 
 TEST_F(AuthenticationTest, ClientNamesAnotherVersionOrProtocol) {
+  const auto older =
+      open_mock_server(make_frame(FrameType::kChallenge, Challenge{.version = 4}), {});
+  ASSERT_ERRNO(older, EPROTONOSUPPORT);
+  EXPECT_THAT(older.error().message, HasSubstr("version 4"));
+
   const auto newer =
-      open_mock_server(make_frame(FrameType::kChallenge, Challenge{.version = 99}), {});
+      open_mock_server(make_frame(FrameType::kChallenge, Challenge{.version = 99}),
+                       make_frame(FrameType::kRefusal, RefusalCause::kUnsupportedVersion));
   ASSERT_ERRNO(newer, EPROTONOSUPPORT);
-  EXPECT_THAT(newer.error().message, HasSubstr("version 99"));
+  EXPECT_THAT(newer.error().message, HasSubstr("upgrade this poolfs"));
 
   const auto banner = std::as_bytes(std::span("220 another service\r\n"));
   const auto foreign = open_mock_server({banner.begin(), banner.end()}, {});
