@@ -1,20 +1,19 @@
 #include "metrics/metrics_endpoint.h"
 
-#include <microhttpd.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
 
-#include "common/net/release_listener.h"
 #include "common/net/socket_address.h"
+#include "http_server/socket_server.h"
 
 namespace poolfs {
 namespace {
 
-constexpr unsigned kIdleTimeoutSeconds = 30;
-constexpr unsigned kMaxConnectionCount = 64;
+constexpr std::chrono::seconds kIdleTimeout{30};
+constexpr size_t kMaxConnectionCount = 64;
 
 prometheus::ClientMetric convert_histogram(const LatencyHistograms::Snapshot& snapshot) {
   prometheus::ClientMetric metric;
@@ -44,38 +43,24 @@ void add_sample(std::vector<prometheus::MetricFamily>& families, const std::stri
   metric.counter.value = metric.gauge.value = static_cast<double>(sample.value) * sample.scale;
 }
 
-MHD_Result queue_response(MetricsEndpoint& endpoint, MHD_Connection* connection,
-                          std::string_view path) {
-  const bool is_found = path == "/metrics" || path == "/metrics/";
-  std::string text = is_found ? endpoint.format_metrics() : "the only path is /metrics\n";
-  const std::unique_ptr<MHD_Response, decltype(&MHD_destroy_response)> response(
-      MHD_create_response_from_buffer(text.size(), text.data(), MHD_RESPMEM_MUST_COPY),
-      MHD_destroy_response);
-  if (!response) return MHD_NO;
-  MHD_add_response_header(response.get(), MHD_HTTP_HEADER_CONTENT_TYPE,
-                          "text/plain; version=0.0.4; charset=utf-8");
-  if (!endpoint.is_accepting())
-    MHD_add_response_header(response.get(), MHD_HTTP_HEADER_CONNECTION, "close");
-  return MHD_queue_response(connection, is_found ? MHD_HTTP_OK : MHD_HTTP_NOT_FOUND,
-                            response.get());
-}
-
-// An exception that reached libmicrohttpd would end the process. MHD_NO closes the connection.
-MHD_Result handle_request(void* endpoint, MHD_Connection* connection, const char* path, const char*,
-                          const char*, const char*, size_t*, void**) {
-  try {
-    return queue_response(*static_cast<MetricsEndpoint*>(endpoint), connection, path);
-  } catch (const std::exception& error) {
-    spdlog::error("cannot answer a request for metrics: {}", error.what());
-    return MHD_NO;
-  }
-}
-
-void count_connection(void* count, MHD_Connection*, void**, MHD_ConnectionNotificationCode event) {
-  *static_cast<std::atomic<int>*>(count) += event == MHD_CONNECTION_NOTIFY_STARTED ? 1 : -1;
+http::Response make_response(MetricsEndpoint& endpoint, std::string_view path) {
+  if (path != "/metrics" && path != "/metrics/")
+    return http::make_text_response(http::status::kNotFound, "the only path is /metrics\n");
+  return http::make_text_response(http::status::kOk, endpoint.format_metrics(),
+                                  "text/plain; version=0.0.4; charset=utf-8");
 }
 
 }  // namespace
+
+MetricsEndpoint::MetricsEndpoint()
+    : server_(new http::SocketServer(
+          {"metrics", /*concurrency=*/1, kMaxConnectionCount, kIdleTimeout, connection_count_,
+           [this](const http::RequestHead& head, http::Client&) {
+             // A client that kept its connection would delay the exit of a replaced daemon.
+             http::Response response = make_response(*this, head.target);
+             response.should_close = true;
+             return std::make_unique<http::FixedResponse>(std::move(response));
+           }})) {}
 
 Result<std::unique_ptr<MetricsEndpoint>> MetricsEndpoint::start(const std::string& listen_address,
                                                                 MetricSources sources) {
@@ -90,29 +75,15 @@ Result<std::unique_ptr<MetricsEndpoint>> MetricsEndpoint::start(const std::strin
   std::unique_ptr<MetricsEndpoint> endpoint(new MetricsEndpoint());
   endpoint->add_sources(std::move(sources));
   endpoint->url_ = fmt::format("http://{}/metrics", address.format_text());
-  // clang-format off
-  endpoint->daemon_ = MHD_start_daemon(
-      MHD_USE_POLL_INTERNAL_THREAD | MHD_USE_ITC,
-      0, nullptr, nullptr, &handle_request, endpoint.get(),
-      MHD_OPTION_LISTEN_SOCKET, socket->release(),
-      MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,
-      MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,
-      MHD_OPTION_NOTIFY_CONNECTION, &count_connection, &endpoint->connection_count_,
-      MHD_OPTION_END);
-  // clang-format on
-  if (endpoint->daemon_ == nullptr) return make_system_error("cannot serve " + endpoint->url_);
+  if (auto result = endpoint->server_->start_accepting(std::move(*socket)); !result)
+    return add_error_context("cannot serve " + endpoint->url_, result.error());
   spdlog::info("serving metrics on {}", endpoint->url_);
   return endpoint;
 }
 
-MetricsEndpoint::~MetricsEndpoint() {
-  if (daemon_ != nullptr) MHD_stop_daemon(daemon_);
-}
+MetricsEndpoint::~MetricsEndpoint() = default;
 
-void MetricsEndpoint::stop_accepting() {
-  if (is_accepting_.exchange(false))
-    unused_listener_ = release_listener(MHD_quiesce_daemon(daemon_));
-}
+void MetricsEndpoint::stop_accepting() { server_->stop_accepting(); }
 
 void MetricsEndpoint::add_sources(MetricSources sources) {
   const std::lock_guard lock(mutex_);

@@ -12,9 +12,11 @@
 #include "common/os/file_descriptor.h"
 #include "common/result.h"
 
-struct MHD_Daemon;
-
 namespace poolfs {
+
+namespace http {
+class SocketServer;
+}
 
 struct MetricSample {
   std::string name;  // A name that ends in "_total" is a counter, and any other is a gauge.
@@ -48,19 +50,16 @@ class MetricsEndpoint {
   const std::string& get_url() const { return url_; }
   // Leaves the socket to another process. Each open connection ends after its next response.
   void stop_accepting();
-  bool is_accepting() const { return is_accepting_; }
   bool has_connections() const { return connection_count_ > 0; }
 
  private:
-  MetricsEndpoint() = default;
+  MetricsEndpoint();
 
   std::mutex mutex_;  // Guards `sources_`.
   std::vector<MetricSources> sources_;
-  MHD_Daemon* daemon_ = nullptr;
   std::string url_;
-  std::atomic<bool> is_accepting_ = true;
-  std::atomic<int> connection_count_ = 0;
-  FileDescriptor unused_listener_;  // Must stay open until `daemon_` has stopped.
+  std::atomic<uint64_t> connection_count_ = 0;
+  std::unique_ptr<http::SocketServer> server_;
 };
 
 }  // namespace poolfs

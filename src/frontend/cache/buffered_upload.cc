@@ -1,5 +1,7 @@
 #include "frontend/cache/buffered_upload.h"
 
+#include <algorithm>
+
 #include "frontend/cache/bazel_path.h"
 
 namespace poolfs {
@@ -8,7 +10,8 @@ BufferedUpload::BufferedUpload(CacheRequest request, std::optional<uint64_t> siz
                                std::string signature)
     : request_(std::move(request)),
       upload_(request_.store.begin_upload(request_.caller, request_.path,
-                                          {size, request_.condition, std::move(signature)})) {
+                                          {size, request_.condition, std::move(signature)})),
+      declared_size_(size) {
   if (find_bazel_cache(request_.path, kBlobDirectory)) verifier_.emplace(request_.path.get_name());
 }
 
@@ -32,16 +35,25 @@ Result<void> BufferedUpload::check_space(uint64_t size) {
   return upload_->check_space(size);
 }
 
+std::span<std::byte> BufferedUpload::get_append_buffer() {
+  if (buffer_.get_bytes().empty()) {
+    const uint64_t size =
+        declared_size_ > received_size_ ? *declared_size_ - received_size_ : UINT64_MAX;
+    buffer_ = BufferBudget::get_upload_budget().allocate_buffer(
+        std::min<uint64_t>(size, kMaxWholeFileSize));
+  }
+  return buffer_.get_bytes().subspan(buffered_size_);
+}
+
 Result<void> BufferedUpload::append_data(std::span<const std::byte> data) {
-  received_size_ += data.size();
-  TRY(check_space(received_size_));
+  TRY(check_space(received_size_ + data.size()));
   while (!data.empty()) {
-    if (buffer_.size() == kMaxWholeFileSize) {
-      TRY(start_write());
-      if (verifier_) verifier_->add_data(write_buffer_);
-    }
-    const auto part = data.first(std::min(data.size(), kMaxWholeFileSize - buffer_.size()));
-    buffer_.insert(buffer_.end(), part.begin(), part.end());
+    if (get_append_buffer().empty()) TRY(start_write());
+    const std::span<std::byte> space = get_append_buffer();
+    const auto part = data.first(std::min(data.size(), space.size()));
+    if (part.data() != space.data()) std::ranges::copy(part, space.begin());
+    buffered_size_ += part.size();
+    received_size_ += part.size();
     data = data.subspan(part.size());
   }
   return {};
@@ -49,24 +61,27 @@ Result<void> BufferedUpload::append_data(std::span<const std::byte> data) {
 
 Result<void> BufferedUpload::start_write() {
   TRY(finish_write());
-  buffer_.swap(write_buffer_);
-  buffer_.clear();
+  const std::span<const std::byte> data = get_buffered_data();
+  write_buffer_ = std::exchange(buffer_, {});
+  buffered_size_ = 0;
   // The default policy defers the write to finish_write() if no thread can be started.
-  write_ = std::async([this] {
+  write_ = std::async([this, data] {
     const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
-    return upload_->write_part(write_buffer_);
+    return upload_->write_part(data);
   });
+  if (verifier_) verifier_->add_data(data);
   return {};
 }
 
 Result<void> BufferedUpload::commit_object() {
-  if (auto match = verifier_ ? verifier_->check_digest(buffer_) : Result<void>(); !match) {
+  if (auto match = verifier_ ? verifier_->check_digest(get_buffered_data()) : Result<void>();
+      !match) {
     const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
     if (!TRY(find_action_cache(request_))) return match;
   }
   TRY(finish_write());
   const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
-  return upload_->commit_object(buffer_);
+  return upload_->commit_object(get_buffered_data());
 }
 
 }  // namespace poolfs

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "frontend/cache/buffer_budget.h"
 #include "frontend/cache/cache_request.h"
 #include "frontend/cache/digest_verifier.h"
 
@@ -21,19 +22,26 @@ class BufferedUpload {
   Result<void> check_condition();
   Result<void> check_space(uint64_t size);
 
+  // Returns where the next bytes save a copy if append_data() gets them there. It may be empty.
+  std::span<std::byte> get_append_buffer();
   Result<void> append_data(std::span<const std::byte> data);
   Result<void> commit_object();
 
  private:
+  std::span<const std::byte> get_buffered_data() const {
+    return buffer_.get_bytes().first(buffered_size_);
+  }
   Result<void> start_write();
   Result<void> finish_write() { return write_.valid() ? write_.get() : Result<void>(); }
 
   CacheRequest request_;
   std::optional<DigestVerifier> verifier_;
   std::optional<Upload> upload_;  // Empty only in the destructor.
+  const std::optional<uint64_t> declared_size_;
   uint64_t received_size_ = 0;
-  std::vector<std::byte> buffer_;        // At most kMaxWholeFileSize bytes.
-  std::vector<std::byte> write_buffer_;  // Of `write_`.
+  BufferBudget::Buffer buffer_;  // At most kMaxWholeFileSize bytes.
+  size_t buffered_size_ = 0;
+  BufferBudget::Buffer write_buffer_;  // Of `write_`.
   // Runs while the next buffer is received. Its destructor waits, so it is the last member.
   std::future<Result<void>> write_;
 };

@@ -12,8 +12,8 @@ namespace poolfs::http {
 namespace {
 
 // Returns the Bearer token, or the password of Basic authentication.
-std::string get_offered_token(MHD_Connection* connection) {
-  std::string_view value = find_header(connection, MHD_HTTP_HEADER_AUTHORIZATION).value_or("");
+std::string get_offered_token(const RequestHead& head) {
+  std::string_view value = head.find_header("Authorization").value_or("");
   const bool is_bearer = consume_prefix_ignoring_case(value, "Bearer ");
   if (!is_bearer && !consume_prefix_ignoring_case(value, "Basic ")) return {};
   value.remove_prefix(std::min(value.find_first_not_of(' '), value.size()));
@@ -45,20 +45,20 @@ Result<AccessControl> AccessControl::create(const Options& options, const Socket
   return control;
 }
 
-Result<void> AccessControl::check_request(MHD_Connection* connection, Method method) const {
+Result<void> AccessControl::check_request(const RequestHead& head, Method method) const {
   // A web page must not act as the user of the browser, or with the password that it has cached.
-  if (find_header(connection, "Origin") || find_header(connection, "Sec-Fetch-Site")) {
+  if (head.find_header("Origin") || head.find_header("Sec-Fetch-Site")) {
     return make_error(EACCES, "requests of web browsers are refused");
   }
-  TRY(token_key_ ? check_token(connection) : check_host(connection));
+  TRY(token_key_ ? check_token(head) : check_host(head));
   if (options_.is_read_only && is_change(method)) {
     return make_error(EROFS, "this HTTP listener is read-only");
   }
   return {};
 }
 
-Result<void> AccessControl::check_token(MHD_Connection* connection) const {
-  const TokenKey key = derive_token_key(get_offered_token(connection));
+Result<void> AccessControl::check_token(const RequestHead& head) const {
+  const TokenKey key = derive_token_key(get_offered_token(head));
   if (sodium_memcmp(key.data(), token_key_->data(), key.size()) == 0) return {};
   return make_error(ENOKEY, "send the content of {} as Bearer token or as password",
                     options_.token_option);
@@ -66,9 +66,8 @@ Result<void> AccessControl::check_token(MHD_Connection* connection) const {
 
 // A page whose own domain resolves to loopback (DNS rebinding) sends neither of the browser's
 // headers, but it sends that domain.
-Result<void> AccessControl::check_host(MHD_Connection* connection) const {
-  const std::string host =
-      remove_port(find_header(connection, MHD_HTTP_HEADER_HOST).value_or("localhost"));
+Result<void> AccessControl::check_host(const RequestHead& head) const {
+  const std::string host = remove_port(head.find_header("Host").value_or("localhost"));
   in_addr address{};
   if (strcasecmp(host.c_str(), "localhost") == 0 || host == "[::1]" ||
       host == remove_port(options_.listen_address) ||

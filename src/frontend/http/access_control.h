@@ -18,13 +18,13 @@ class AccessControl {
   bool admits_changes_from(const AccessControl& other) const {
     return !is_read_only() && (!token_key_ || token_key_ == other.token_key_);
   }
-  Result<void> check_request(MHD_Connection* connection, Method method) const;
+  Result<void> check_request(const RequestHead& head, Method method) const;
   // A client on this machine acts as the user of its socket, even if it has the token.
   Result<Caller> identify_peer(int socket) const;
 
  private:
-  Result<void> check_token(MHD_Connection* connection) const;
-  Result<void> check_host(MHD_Connection* connection) const;
+  Result<void> check_token(const RequestHead& head) const;
+  Result<void> check_host(const RequestHead& head) const;
 
   Options options_;
   std::optional<TokenKey> token_key_;

@@ -2,7 +2,6 @@
 
 #include <linux/sockios.h>
 #include <linux/tcp.h>
-#include <microhttpd.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/ioctl.h>
@@ -33,7 +32,8 @@ bool has_zero_window(int socket) {
 }
 
 // A half-closed socket acknowledges data, and a closed one answers with a reset.
-Result<void> probe_remote_client(int socket) {
+Result<void> probe_remote_client(Stream& stream) {
+  const int socket = stream.get_socket();
   constexpr std::string_view kProbe = "HTTP/1.1 100 Continue\r\n\r\n";
   std::string_view unsent = kProbe;
   const auto is_probe_partial = [&] { return !unsent.empty() && unsent != kProbe; };
@@ -51,10 +51,10 @@ Result<void> probe_remote_client(int socket) {
     bool has_progress = unacknowledged_size < std::exchange(previous_size, unacknowledged_size);
     // An empty send queue has room for the whole probe.
     if (unacknowledged_size == 0) {
-      const ssize_t size = send(socket, unsent.data(), unsent.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-      if (size < 0 && errno != EAGAIN) break;
-      unsent.remove_prefix(std::max<ssize_t>(size, 0));
-      has_progress |= size > 0;
+      const Result<size_t> size = stream.send_bytes(unsent);
+      if (!size) break;
+      unsent.remove_prefix(*size);
+      has_progress |= *size > 0;
     }
     if (has_progress) deadline = std::chrono::steady_clock::now() + kProbeTimeout;
     is_expired = is_late && !has_progress;
@@ -68,7 +68,8 @@ Result<void> probe_remote_client(int socket) {
 
 }  // namespace
 
-Result<void> check_client_is_open(int socket, std::string_view http_version) {
+Result<void> check_client_is_open(Stream& stream, bool is_http_1_0) {
+  const int socket = stream.get_socket();
   // The FIN can be queued behind a further request.
   pollfd event{.fd = socket, .events = POLLIN | POLLRDHUP, .revents = 0};
   if (poll(&event, 1, 0) == 0) return {};
@@ -79,7 +80,7 @@ Result<void> check_client_is_open(int socket, std::string_view http_version) {
     if (!owner && owner.error().code == ECONNRESET) return make_closed_client_error();
     return owner.map([](uid_t) {});
   }
-  if (http_version != MHD_HTTP_VERSION_1_0) return probe_remote_client(socket);
+  if (!is_http_1_0) return probe_remote_client(stream);
   if ((event.revents & POLLRDHUP) == 0) return {};
   return make_error(EINVAL, "a change from a half-closed remote connection needs HTTP/1.1");
 }

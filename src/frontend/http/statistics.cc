@@ -8,13 +8,13 @@ void Statistics::record_response(Method method, const Response& response,
   const std::lock_guard lock(mutex_);
   ++response_counts_[{method, response.status}];
   if (method == Method::kGet &&
-      (response.status == MHD_HTTP_OK || response.status == MHD_HTTP_PARTIAL_CONTENT))
+      (response.status == status::kOk || response.status == status::kPartialContent))
     response_bytes_ += response.size;
 }
 
 void Statistics::record_action_lookup(const Response& response) {
-  if (response.status == MHD_HTTP_OK) ++action_hit_count_;
-  if (response.status == MHD_HTTP_NOT_FOUND) ++action_miss_count_;
+  if (response.status == status::kOk) ++action_hit_count_;
+  if (response.status == status::kNotFound) ++action_miss_count_;
 }
 
 MetricSources Statistics::make_metric_sources() {

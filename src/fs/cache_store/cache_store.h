@@ -28,6 +28,11 @@ class CacheStore {
                                    size_t prefix_size = kMaxWholeFileSize) const {
     return ObjectReader::open(file_system_, caller, path, prefix_size);
   }
+  // The prefix is in `prefix_buffer`, which must stay unchanged until the reader has discarded it.
+  Result<ObjectReader> open_object(const Caller& caller, std::string_view path,
+                                   std::span<std::byte> prefix_buffer) const {
+    return ObjectReader::open(file_system_, caller, path, prefix_buffer);
+  }
   // Does not access the pool.
   Upload begin_upload(const Caller& caller, ObjectPath path,
                       const UploadOptions& options = {}) const {

@@ -25,7 +25,7 @@ std::string_view ObjectPath::get_name() const {
 
 std::string ObjectPath::format_text() const {
   std::string text;
-  for (const std::string& component : components_) text += '/' + component;
+  for (const std::string& component : components_) text.append("/").append(component);
   return text;
 }
 

@@ -18,12 +18,20 @@ std::array<uint64_t, 2> compute_hash(std::span<const std::byte> bytes) {
 
 Result<ObjectReader> ObjectReader::open(FileSystem& file_system, const Caller& caller,
                                         std::string_view path, size_t prefix_size) {
+  auto buffer = std::make_unique_for_overwrite<std::byte[]>(prefix_size);
+  ObjectReader reader = TRY(open(file_system, caller, path, {buffer.get(), prefix_size}));
+  reader.prefix_buffer_ = std::move(buffer);
+  return reader;
+}
+
+Result<ObjectReader> ObjectReader::open(FileSystem& file_system, const Caller& caller,
+                                        std::string_view path, std::span<std::byte> prefix_buffer) {
   ObjectReader reader;
   reader.file_system_ = &file_system;
-  reader.prefix_ = std::make_unique_for_overwrite<std::byte[]>(prefix_size);
-  const auto content = file_system.read_file(caller, path, {reader.prefix_.get(), prefix_size},
+  reader.prefix_ = prefix_buffer.data();
+  const auto content = file_system.read_file(caller, path, prefix_buffer,
                                              /*requires_cache_tree=*/true,
-                                             prefix_size > 0 ? &reader.file_ : nullptr);
+                                             prefix_buffer.empty() ? nullptr : &reader.file_);
   if (!content && is_missing_object(content.error())) return make_error(ENOENT);
   reader.content_ = TRY(content);
   if (!reader.file_) return reader;
@@ -69,7 +77,7 @@ Result<size_t> ObjectReader::read_part(const Caller& caller, uint64_t offset,
     std::copy_n(&prefix_[offset], count, output.begin());
     return count;
   }
-  prefix_.reset();
+  discard_prefix();
   return read_open_file(caller, offset, output);
 }
 

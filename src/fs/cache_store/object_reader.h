@@ -13,6 +13,8 @@ class ObjectReader {
   // See CacheStore::open_object().
   static Result<ObjectReader> open(FileSystem& file_system, const Caller& caller,
                                    std::string_view path, size_t prefix_size);
+  static Result<ObjectReader> open(FileSystem& file_system, const Caller& caller,
+                                   std::string_view path, std::span<std::byte> prefix_buffer);
 
   const Attributes& get_attributes() const { return content_.attributes; }
   uint64_t get_size() const { return content_.attributes.size; }
@@ -21,10 +23,10 @@ class ObjectReader {
   // Makes read_part() end at `end_offset`, which is at most get_size(). The caller combines the
   // bytes with others of the same tag, so a read fails after any change of the tag.
   void limit_to_range(uint64_t end_offset) { range_end_ = end_offset; }
-  std::span<std::byte> get_prefix() const { return {prefix_.get(), content_.read_size}; }
+  std::span<std::byte> get_prefix() const { return {prefix_, content_.read_size}; }
   // For an object that exceeds its prefix. read_part() then reads those bytes again.
   void discard_prefix() {
-    prefix_.reset();
+    prefix_buffer_.reset();
     content_.read_size = 0;
   }
   // Returns "" if the object has none, which takes no access to the pool for most objects. Fails
@@ -49,10 +51,11 @@ class ObjectReader {
   FileSystem* file_system_ = nullptr;
   FileContent content_;
   std::optional<uint64_t> range_end_;
-  std::unique_ptr<std::byte[]> prefix_;  // The first `content_.read_size` bytes.
-  std::optional<File> file_;             // For the rest.
-  std::vector<PartDigest> digests_;      // Of everything read from a mutable `file_`.
-  bool has_new_version_ = false;         // Since the first of `digests_` was computed or checked.
+  std::unique_ptr<std::byte[]> prefix_buffer_;  // Null if the buffer is the caller's.
+  std::byte* prefix_ = nullptr;                 // The first `content_.read_size` bytes.
+  std::optional<File> file_;                    // For the rest.
+  std::vector<PartDigest> digests_;             // Of everything read from a mutable `file_`.
+  bool has_new_version_ = false;  // Since the first of `digests_` was computed or checked.
 };
 
 }  // namespace poolfs

@@ -1,6 +1,5 @@
 #include "frontend/http/methods/exchange.h"
 
-#include <fmt/chrono.h>
 #include <sys/stat.h>
 
 #include "common/timestamp.h"
@@ -18,43 +17,44 @@ Result<Response> find_properties(const Request& request) {
   const Attributes attributes = TRY(request.store.get_attributes(request.caller, request.path));
   const bool is_directory = S_ISDIR(attributes.mode);
   return make_text_response(
-      MHD_HTTP_MULTI_STATUS,
+      status::kMultiStatus,
       fmt::format(R"(<?xml version="1.0" encoding="utf-8"?>
 <D:multistatus xmlns:D="DAV:"><D:response><D:href>{}{}</D:href><D:propstat><D:prop>
 <D:getcontentlength>{}</D:getcontentlength>
-<D:getlastmodified>{:%a, %d %b %Y %H:%M:%S} GMT</D:getlastmodified>
+<D:getlastmodified>{}</D:getlastmodified>
 <D:resourcetype>{}</D:resourcetype>
 </D:prop><D:status>HTTP/1.1 200 OK</D:status></D:propstat></D:response></D:multistatus>
 )",
                   encode_url_path(request.path), is_directory ? "/" : "", attributes.size,
-                  fmt::gmtime(attributes.modify_time / kNanosecondsPerSecond),
+                  format_http_date(attributes.modify_time / kNanosecondsPerSecond),
                   is_directory ? "<D:collection/>" : ""),
       "application/xml");
 }
 
 }  // namespace
 
-Exchange::Exchange(MHD_Connection* connection, Method method, Result<Request> request,
-                   ChangeTable& changes)
-    : connection_(connection), method_(method), request_(std::move(request)) {
+Exchange::Exchange(ListenerState& listener, const RequestHead& head, Client& client,
+                   Admission admission, Result<Request> request)
+    : listener_(listener),
+      head_(head),
+      client_(client),
+      admission_(admission),
+      request_(std::move(request)) {
   if (!request_) return;
-  is_action_lookup_ = method == Method::kGet && find_bazel_cache(request_->path, kActionDirectory);
-  change_entry_.emplace(changes, request_->path.format_text(), get_socket(), is_change(method));
+  is_action_lookup_ = method_ == Method::kGet && find_bazel_cache(request_->path, kActionDirectory);
+  change_entry_.emplace(listener.changes, request_->path.format_text(), client.stream.get_socket(),
+                        is_change(method_));
   if (method_ == Method::kPut) record_upload_result(start_upload());
 }
 
-int Exchange::get_socket() const {
-  return MHD_get_connection_info(connection_, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
-}
-
 Result<void> Exchange::start_upload() {
-  const std::optional<uint64_t> size = TRY(parse_upload_size(connection_));
-  const std::string_view tag = find_header(connection_, kArtifactTagHeader).value_or("");
+  const std::optional<uint64_t> size = TRY(parse_upload_size(head_));
+  const std::string_view tag = head_.find_header(kArtifactTagHeader).value_or("");
   if (tag.size() > kMaxSignatureSize)
     return make_error(EINVAL, "{} has more than {} bytes", kArtifactTagHeader, kMaxSignatureSize);
   upload_.emplace(*request_, size, std::string(tag));
   // A client that waits for permission to send its body can save the transfer.
-  if (find_header(connection_, MHD_HTTP_HEADER_EXPECT)) {
+  if (head_.find_header("Expect")) {
     change_entry_->wait_for_abandoned_changes();
     TRY(upload_->check_condition());
   }
@@ -67,52 +67,61 @@ void Exchange::record_upload_result(Result<void> result) {
   upload_.reset();
 }
 
-bool Exchange::should_refuse_body() const {
-  return !request_ && (request_.error().code == kAmbiguousFraming ||
-                       find_header(connection_, MHD_HTTP_HEADER_EXPECT));
+std::span<std::byte> Exchange::get_body_buffer() {
+  return upload_ ? upload_->get_append_buffer() : std::span<std::byte>();
 }
 
 void Exchange::receive_data(std::span<const std::byte> data) {
+  listener_.statistics.received_bytes += data.size();
   if (upload_) record_upload_result(upload_->append_data(data));
 }
 
-Response Exchange::make_response(std::string_view http_version) {
-  if (request_ && change_entry_) change_entry_->wait_for_abandoned_changes();
-  Result<Response> response = execute_request(http_version);
+Response Exchange::make_response() {
+  if (request_) change_entry_->wait_for_abandoned_changes();
+  Result<Response> result = execute_request();
   change_entry_.reset();
-  return response ? std::move(*response) : make_error_response(method_, response.error());
+  Response response = result ? std::move(*result) : make_error_response(method_, result.error());
+  listener_.statistics.record_response(method_, response,
+                                       std::chrono::steady_clock::now() - start_time_);
+  if (is_action_lookup_) listener_.statistics.record_action_lookup(response);
+  if (admission_.should_miss_on_outage && response.status == status::kServiceUnavailable &&
+      (method_ == Method::kGet || method_ == Method::kHead)) {
+    response.status = status::kNotFound;
+  }
+  return response;
 }
 
-Result<Response> Exchange::execute_request(std::string_view http_version) {
-  const Request request = TRY(std::move(request_));
+Result<Response> Exchange::execute_request() {
+  if (!request_) return tl::make_unexpected(request_.error());
+  const Request& request = *request_;
   // A request that follows the client's close may have overtaken this one. If the client closes
   // after this check, such a request waits for `change_entry_`.
-  if (is_change(method_)) TRY(check_client_is_open(get_socket(), http_version));
+  if (is_change(method_)) TRY(check_client_is_open(client_.stream, head_.is_http_1_0));
   if (is_turborepo_status(request.path)) {
     if (is_change(method_)) return make_error(EINVAL, "v8/artifacts/status names no object");
-    return make_text_response(MHD_HTTP_OK, R"({"status":"enabled"})", "application/json");
+    return make_text_response(status::kOk, R"({"status":"enabled"})", "application/json");
   }
   if (upload_) {
     TRY(upload_->commit_object());
-    return make_text_response(is_nx_entry(request.path) ? MHD_HTTP_OK : MHD_HTTP_CREATED);
+    return make_text_response(is_nx_entry(request.path) ? status::kOk : status::kCreated);
   }
   const AdmissionQueue::Slot slot = request.queue.acquire_slot();
   switch (method_) {
     case Method::kGet:
     case Method::kHead:
-      return download_object(connection_, request, method_);
+      return download_object(head_, request, method_);
     case Method::kPropfind:
-      if (find_header(connection_, MHD_HTTP_HEADER_DEPTH) == "0") return find_properties(request);
+      if (head_.find_header("Depth") == "0") return find_properties(request);
       return make_error(ENOSYS, "PROPFIND needs Depth: 0");
     case Method::kDelete:
       TRY(request.store.remove_object(request.caller, request.path, request.condition));
-      return make_text_response(MHD_HTTP_NO_CONTENT);
+      return make_text_response(status::kNoContent);
     case Method::kMkcol:
       if (!request.condition.allows_existing || !request.condition.allows_missing) {
         return make_error(EINVAL, "a MKCOL with a precondition is not supported");
       }
       TRY(request.store.make_directories(request.caller, request.path));
-      return make_text_response(MHD_HTTP_CREATED);
+      return make_text_response(status::kCreated);
     default:
       return make_error(ENOSYS, "the methods are GET, HEAD, PUT, DELETE, PROPFIND and MKCOL");
   }

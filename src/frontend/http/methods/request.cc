@@ -8,38 +8,37 @@ namespace {
 unsigned get_status_code(Method method, int error_code) {
   switch (error_code) {
     case EINVAL:
-    case kAmbiguousFraming:
-      return MHD_HTTP_BAD_REQUEST;
+      return status::kBadRequest;
     case ENOKEY:
-      return MHD_HTTP_UNAUTHORIZED;
+      return status::kUnauthorized;
     case EACCES:
     case EPERM:
     case EROFS:
-      return MHD_HTTP_FORBIDDEN;
+      return status::kForbidden;
     case ENOENT:
-      return MHD_HTTP_NOT_FOUND;
+      return status::kNotFound;
     case ESTALE:
       // A DELETE has lost its directory. Otherwise this host has expired, and lost an open file.
-      return method == Method::kDelete ? MHD_HTTP_NOT_FOUND : MHD_HTTP_SERVICE_UNAVAILABLE;
+      return method == Method::kDelete ? status::kNotFound : status::kServiceUnavailable;
     case ECANCELED:
-      return MHD_HTTP_PRECONDITION_FAILED;
+      return status::kPreconditionFailed;
     case ENOTDIR:
-      return method == Method::kPut || method == Method::kMkcol ? MHD_HTTP_CONFLICT
-                                                                : MHD_HTTP_NOT_FOUND;
+      return method == Method::kPut || method == Method::kMkcol ? status::kConflict
+                                                                : status::kNotFound;
     case EISDIR:
-      return MHD_HTTP_CONFLICT;
+      return status::kConflict;
     case ERANGE:
-      return MHD_HTTP_RANGE_NOT_SATISFIABLE;
+      return status::kRangeNotSatisfiable;
     case ENOSYS:
-      return MHD_HTTP_NOT_IMPLEMENTED;
+      return status::kNotImplemented;
     case EFBIG:
-      return MHD_HTTP_CONTENT_TOO_LARGE;
+      return status::kContentTooLarge;
     case ENAMETOOLONG:
-      return MHD_HTTP_URI_TOO_LONG;
+      return status::kUriTooLong;
     case ENOSPC:
-      return MHD_HTTP_INSUFFICIENT_STORAGE;
+      return status::kInsufficientStorage;
     default:
-      return MHD_HTTP_SERVICE_UNAVAILABLE;
+      return status::kServiceUnavailable;
   }
 }
 
@@ -50,31 +49,13 @@ Method parse_method(std::string_view name) {
                              kMethodNames.begin());
 }
 
-Response::Response(unsigned status_code, MHD_Response* new_body, uint64_t body_size,
-                   const char* content_type)
-    : status(status_code), body(new_body), size(body_size) {
-  if (size == 0) return;
-  add_header(MHD_HTTP_HEADER_CONTENT_TYPE, content_type);
-  add_header(MHD_HTTP_HEADER_X_CONTENT_TYPE_OPTIONS, "nosniff");
-}
-
-void Response::add_header(const char* name, const char* value) const {
-  if (body) MHD_add_response_header(body.get(), name, value);
-}
-
-Response make_text_response(unsigned status, std::string text, const char* content_type) {
-  return {status, MHD_create_response_from_buffer(text.size(), text.data(), MHD_RESPMEM_MUST_COPY),
-          text.size(), content_type};
-}
-
 Response make_error_response(Method method, const Error& error) {
   const std::string cause =
       error.code == ECANCELED ? "If-Match or If-None-Match is false" : describe_error(error);
   Response response = make_text_response(get_status_code(method, error.code), cause + '\n');
-  if (response.status == MHD_HTTP_UNAUTHORIZED) {
-    response.add_header(MHD_HTTP_HEADER_WWW_AUTHENTICATE, R"(Basic realm="poolfs")");
+  if (response.status == status::kUnauthorized) {
+    response.add_header("WWW-Authenticate", R"(Basic realm="poolfs")");
   }
-  if (error.code == kAmbiguousFraming) response.add_header(MHD_HTTP_HEADER_CONNECTION, "close");
   return response;
 }
 

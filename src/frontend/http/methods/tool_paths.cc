@@ -1,5 +1,7 @@
 #include "frontend/http/methods/tool_paths.h"
 
+#include "frontend/http/methods/url_path.h"
+
 namespace poolfs::http {
 namespace {
 
@@ -17,13 +19,13 @@ bool is_turborepo_status(const ObjectPath& path) {
   return path.get_name() == "status" && has_parents(path, "v8", "artifacts");
 }
 
-Result<ObjectPath> add_turborepo_team(MHD_Connection* connection, ObjectPath path) {
+Result<ObjectPath> add_turborepo_team(std::string_view query, ObjectPath path) {
   if (!has_parents(path, "v8", "artifacts") || is_turborepo_status(path)) return path;
   for (const char* name : {"teamId", "slug"}) {
-    const char* team = MHD_lookup_connection_value(connection, MHD_GET_ARGUMENT_KIND, name);
-    if (team == nullptr || *team == '\0') continue;
+    const std::string_view team = find_query_value(query, name);
+    if (team.empty()) continue;
     std::vector<std::string> components = path.get_components();
-    components.insert(components.end() - 1, team);
+    components.emplace(components.end() - 1, team);
     return ObjectPath::create(std::move(components));
   }
   return path;

@@ -1,8 +1,6 @@
 // The paths at which Nx and Turborepo need more than plain GET and PUT.
 #pragma once
 
-#include <microhttpd.h>
-
 #include "fs/cache_store/object_path.h"
 
 namespace poolfs::http {
@@ -16,6 +14,6 @@ bool is_nx_entry(const ObjectPath& path);
 bool is_turborepo_status(const ObjectPath& path);
 // Turborepo asks for v8/artifacts/HASH, and names its team in the query. Returns
 // v8/artifacts/TEAM/HASH for such a request, and `path` for any other.
-Result<ObjectPath> add_turborepo_team(MHD_Connection* connection, ObjectPath path);
+Result<ObjectPath> add_turborepo_team(std::string_view query, ObjectPath path);
 
 }  // namespace poolfs::http
