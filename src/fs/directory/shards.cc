@@ -15,6 +15,10 @@ namespace {
 // other hosts.
 constexpr size_t kMaxShardsPerHost = 8;
 constexpr size_t kMaxShardCountForExtraShard = kMaxDirectoryShardCount * 7 / 8;
+// An operation without an own shard that has had this many conflicts is probably one of many. Of
+// those, one in kBurstAdderPeriod adds shards.
+constexpr uint32_t kMinBurstConflictCount = 2;
+constexpr uint32_t kBurstAdderPeriod = 8;
 
 Result<ImageInode> read_base_directory(Context& context, const Inode& directory) {
   if (is_base_inode(directory.record.number)) {
@@ -31,14 +35,45 @@ bool try_lock_shard(Context& context, uint32_t line) {
   return lock != nullptr;
 }
 
-Result<bool> should_add_shard(Context& context, size_t shard_count, size_t own_shard_count) {
-  if (shard_count == 0) return true;
-  if (own_shard_count >= (shard_count < kMaxShardCountForExtraShard ? kMaxShardsPerHost : 1))
-    return false;
-  if (context.txn.get_conflict_count() == 0 || shard_count == kMaxDirectoryShardCount) return false;
+uint32_t get_shard_owner(uint32_t host) { return host % kMaxDirectoryShardCount + 1; }
+
+// Returns the owners of the shards that this attempt should add, starting with this host.
+//
+// Only one change of the shard table commits in each round trip. So if many hosts start to write at
+// once, most of them leave the table alone, and a few add the shards of all lower host indices too.
+std::pmr::vector<uint32_t> select_new_owners(Context& context,
+                                             std::span<const ShardTableEntry> shards,
+                                             size_t own_shard_count) {
+  std::pmr::vector<uint32_t> owners(context.txn.get_arena());
+  const auto host = static_cast<uint32_t>(context.host.get_index());
+  // Unlike get_conflict_count(), this survives a refill of the reservation.
+  const uint32_t conflict_count = context.txn.get_history().conflict_count;
+  const bool is_burst = own_shard_count == 0 && conflict_count >= kMinBurstConflictCount;
+  if (!shards.empty() &&
+      (own_shard_count >= (shards.size() < kMaxShardCountForExtraShard ? kMaxShardsPerHost : 1) ||
+       shards.size() == kMaxDirectoryShardCount ||
+       (is_burst ? (host + conflict_count) % kBurstAdderPeriod != 0
+                 : context.txn.get_conflict_count() == 0))) {
+    return owners;
+  }
+  owners.push_back(get_shard_owner(host));
+  if (!is_burst || shards.empty()) return owners;
+  for (uint32_t other = 0; other < std::min(host, kMaxDirectoryShardCount) &&
+                           shards.size() + owners.size() < kMaxDirectoryShardCount;
+       ++other) {
+    const uint32_t owner = get_shard_owner(other);
+    if (owner != owners.front() && std::ranges::count(shards, owner, &ShardTableEntry::owner) == 0)
+      owners.push_back(owner);
+  }
+  return owners;
+}
+
+Result<bool> has_space_for_shards(Context& context, size_t old_count, size_t added_count) {
   Allocator& allocator = context.get_allocator();
-  const Heap record_heap = Allocator::get_record_heap((shard_count + 1) * sizeof(ShardTableEntry));
-  return TRY(allocator.try_require(Heap::kLine, 1)) && TRY(allocator.try_require(record_heap, 1));
+  const Heap record_heap =
+      Allocator::get_record_heap((old_count + added_count) * sizeof(ShardTableEntry));
+  return TRY(allocator.try_require(Heap::kLine, added_count)) &&
+         TRY(allocator.try_require(record_heap, 1));
 }
 
 // Returns the index and the line of the host's own shard, of a new one, or of one that it shares.
@@ -55,7 +90,7 @@ Result<std::pair<uint32_t, uint32_t>> choose_shard(Context& context, const Inode
 
   const auto shards = TRY(load_shards(context, directory));
   const auto host = static_cast<uint32_t>(context.host.get_index());
-  const uint32_t owner = host % kMaxDirectoryShardCount + 1;
+  const uint32_t owner = get_shard_owner(host);
   size_t own_shard_count = 0;
   uint32_t shared_index = shards.empty() ? 0 : host % shards.size();
   for (uint32_t index = 0; index < shards.size(); ++index) {
@@ -66,15 +101,21 @@ Result<std::pair<uint32_t, uint32_t>> choose_shard(Context& context, const Inode
     }
     if (context.worker.connection.generate_random() % ++own_shard_count == 0) shared_index = index;
   }
-  if (!TRY(should_add_shard(context, shards.size(), own_shard_count))) {
+  const auto new_owners = select_new_owners(context, shards, own_shard_count);
+  if (!shards.empty() && (new_owners.empty() ||
+                          !TRY(has_space_for_shards(context, shards.size(), new_owners.size())))) {
     return std::pair(shared_index, shards[shared_index].line);
   }
-  const uint32_t line = TRY(context.get_allocator().allocate_unit(Heap::kLine, Priority::kNormal));
-  txn.refresh(get_shard_word(context.layout, line, kShardVersionWord), kWordsPerLine);
   std::pmr::vector<ShardTableEntry> new_shards(shards.begin(), shards.end(), txn.get_arena());
-  new_shards.push_back({line, owner});
+  for (const uint32_t new_owner : new_owners) {
+    const uint32_t line =
+        TRY(context.get_allocator().allocate_unit(Heap::kLine, Priority::kNormal));
+    new_shards.push_back({line, new_owner});
+  }
+  const uint32_t own_line = new_shards[shards.size()].line;
+  txn.refresh(get_shard_word(context.layout, own_line, kShardVersionWord), kWordsPerLine);
   TRY(store_shards(context, directory, new_shards, Priority::kNormal));
-  return std::pair(static_cast<uint32_t>(shards.size()), line);
+  return std::pair(static_cast<uint32_t>(shards.size()), own_line);
 }
 
 // Returns the shard table of `directory`, and calls Transaction::refresh() for each shard's line.
@@ -124,8 +165,7 @@ Result<void> prefetch_usable_shards(Context& context, const Inode& directory) {
   const auto shards = TRY(load_shards(context, directory));
   const auto host = static_cast<uint32_t>(context.host.get_index());
   for (size_t index = 0; index < shards.size(); ++index) {
-    if (shards[index].owner != host % kMaxDirectoryShardCount + 1 && index != host % shards.size())
-      continue;
+    if (shards[index].owner != get_shard_owner(host) && index != host % shards.size()) continue;
     context.txn.prefetch(get_shard_word(context.layout, shards[index].line, kShardVersionWord),
                          kWordsPerLine);
   }
