@@ -20,7 +20,7 @@ list(REMOVE_ITEM service_sources ${library_sources} ${command_sources} ${preload
 add_library(poolfs_services STATIC ${service_sources})
 target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json PkgConfig::uring
                                              PkgConfig::prometheus
-                                             OpenSSL::Crypto blake3)
+                                             OpenSSL::SSL blake3)
 target_include_directories(poolfs_services SYSTEM PUBLIC ${PROTOZERO_INCLUDE_DIRECTORY})
 target_link_libraries(poolfs_services PRIVATE Boost::headers PkgConfig::archive)
 

@@ -35,7 +35,7 @@ Result<void> run_gateway(const std::string& pool_location, const PoolOptions& po
   prepare_daemon_process();
   const auto access = TRY(AccessServices::open(options.access_options));
   std::vector<http::Listener> listeners =
-      TRY(http::open_listeners(options.http_options, options.read_only_http_options));
+      TRY(http::open_listeners(options.http_options, options.read_only_http_options, *access));
   if (listeners.empty())
     return make_error(EINVAL, "a gateway needs --http-listen or --http-read-only-listen");
   const FileDescriptor termination_event = TRY(open_termination_event());

@@ -11,12 +11,13 @@ namespace poolfs {
 namespace {
 
 Result<std::vector<http::Listener>> open_http_listeners(const MountDaemonOptions& daemon_options,
-                                                        const std::filesystem::path& mount_point) {
+                                                        const std::filesystem::path& mount_point,
+                                                        AccessServices& access) {
   http::Options options = daemon_options.http_options;
   options.mount_point = mount_point;
   options.should_allow_other = daemon_options.mount_options.should_allow_other;
   options.is_read_only |= daemon_options.mount_options.is_read_only;
-  return http::open_listeners(options, daemon_options.read_only_http_options);
+  return http::open_listeners(options, daemon_options.read_only_http_options, access);
 }
 
 }  // namespace
@@ -64,7 +65,7 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
                      ? predecessor->get_mount_point()
                      : TRY(fuse::prepare_mount_point(options_.mount_point, options_.mount_options));
   access_ = TRY(AccessServices::open(options_.access_options));
-  auto http_listeners = TRY(open_http_listeners(options_, mount_point_));
+  auto http_listeners = TRY(open_http_listeners(options_, mount_point_, *access_));
   // After the listeners, since one that is opened read-only would stay so after `remount,rw`.
   if (predecessor) predecessor->add_restrictions(options_.mount_options);
   // Each step of the startup may wait for a memory server.

@@ -69,6 +69,7 @@ Result<bool> Connection::receive_head() {
 void Connection::start_request() {
   const RequestHead& head = parser_.get_head();
   state_ = State::kBody;
+  client_.sent_body_size = 0;
   handler_ = make_handler_(head, client_);
   if (handler_->is_admitted()) set_phase(Phase::kActive);
   if (head.is_http_1_0 ||
@@ -137,6 +138,7 @@ Result<bool> Connection::send_output() {
     const size_t head_size = std::min(size, output_head_.size());
     output_head_.erase(0, head_size);
     output_body_ = output_body_.subspan(size - head_size);
+    client_.sent_body_size += size - head_size;
   }
   return true;
 }

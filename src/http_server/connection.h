@@ -17,9 +17,11 @@ class Connection {
   enum class Phase : uint8_t { kUnadmitted, kIdle, kActive };
 
   // While `is_accepting` is false, each response closes the connection.
-  Connection(Stream stream, const HandlerFactory& make_handler,
+  Connection(FileDescriptor socket, TlsSession session, const HandlerFactory& make_handler,
              const std::atomic<bool>& is_accepting)
-      : make_handler_(make_handler), is_accepting_(is_accepting), client_{std::move(stream)} {}
+      : make_handler_(make_handler),
+        is_accepting_(is_accepting),
+        client_{Stream(std::move(socket), std::move(session))} {}
 
   // Proceeds until the socket would block. Fails once the connection has ended.
   Result<void> handle_events(uint32_t events);

@@ -13,7 +13,10 @@ namespace poolfs::http {
 // What the requests of one connection share.
 struct Client {
   Stream stream;
-  std::optional<Caller> caller{};  // For the application to store the identity.
+  uint64_t sent_body_size = 0;  // Of the current response.
+  // For the application to store the identity.
+  std::optional<Caller> caller{};
+  std::string address{};
 };
 
 // One request. It is destroyed once the response has been sent, or the connection has ended.

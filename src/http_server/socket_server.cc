@@ -62,16 +62,19 @@ void SocketServer::handle_event(void* source, uint32_t events) {
 }
 
 SocketServer::Slot* SocketServer::accept_connection() try {
-  const std::lock_guard lock(listener_mutex_);
+  std::unique_lock lock(listener_mutex_);
   if (!listener_.is_valid()) return nullptr;
   FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   // Without a free descriptor, the listener stays readable.
   if (!socket.is_valid() && errno != EAGAIN && errno != ECONNABORTED)
     std::this_thread::sleep_for(kAcceptRetryDelay);
   std::ignore = loop_.control_descriptor(EPOLL_CTL_MOD, listener_.get(), kListenerEvents, nullptr);
+  lock.unlock();
   if (!socket.is_valid()) return nullptr;
+  TlsSession session;
+  if (options_.create_tls_session && !(session = options_.create_tls_session())) return nullptr;
   Slot* const slot = connections_.add_connection(std::make_unique<Connection>(
-      Stream(std::move(socket)), options_.make_handler, is_accepting_));
+      std::move(socket), std::move(session), options_.make_handler, is_accepting_));
   if (slot == nullptr || loop_.control_descriptor(EPOLL_CTL_ADD, slot->connection->get_socket(),
                                                   kConnectionEvents, slot)) {
     return slot;

@@ -17,6 +17,8 @@ class SocketServer {
     std::chrono::seconds idle_timeout;
     std::atomic<uint64_t>& connection_count;  // A gauge, which several servers may share.
     HandlerFactory make_handler;
+    // Empty without TLS. A null result refuses the connection.
+    std::function<TlsSession()> create_tls_session{};
   };
 
   explicit SocketServer(Options options);

@@ -1,8 +1,11 @@
 #include "http_server/stream.h"
 
+#include <openssl/err.h>
+#include <openssl/ssl.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 
 namespace poolfs::http {
@@ -14,14 +17,101 @@ Result<size_t> convert_result(ssize_t size) {
   return make_error(errno);
 }
 
+int convert_to_bio_result(BIO* bio, int direction, const Result<size_t>& result, size_t* size) {
+  BIO_clear_retry_flags(bio);
+  if (result == size_t{0}) BIO_set_flags(bio, direction | BIO_FLAGS_SHOULD_RETRY);
+  *size = result.value_or(0);
+  return *size > 0 ? 1 : 0;
+}
+
 }  // namespace
+
+void TlsSessionDeleter::operator()(SSL* session) const { SSL_free(session); }
+
+Stream::Stream(FileDescriptor socket, TlsSession session)
+    : socket_(std::move(socket)), session_(std::move(session)) {
+  if (!session_) return;
+  BIO* const bio = BIO_new(get_bio_method());
+  if (bio == nullptr) throw std::bad_alloc();
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(session_.get(), bio, bio);
+  SSL_set_mode(session_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  SSL_set_read_ahead(session_.get(), 1);
+}
+
+const BIO_METHOD* Stream::get_bio_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* const method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "poolfs");
+    if (method == nullptr) throw std::bad_alloc();
+    BIO_meth_set_read_ex(method, [](BIO* bio, char* data, size_t capacity, size_t* size) {
+      const auto result =
+          static_cast<Stream*>(BIO_get_data(bio))->receive_from_socket({data, capacity});
+      return convert_to_bio_result(bio, BIO_FLAGS_READ, result, size);
+    });
+    BIO_meth_set_write_ex(method, [](BIO* bio, const char* data, size_t data_size, size_t* size) {
+      const auto result =
+          static_cast<Stream*>(BIO_get_data(bio))->send_to_socket({data, data_size}, {});
+      return convert_to_bio_result(bio, BIO_FLAGS_WRITE, result, size);
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return method;
+  }();
+  return kMethod;
+}
+
+Result<size_t> Stream::convert_tls_result(int result, size_t size) {
+  const int code = SSL_get_error(session_.get(), result);
+  if (code == SSL_ERROR_NONE) return size;
+  if (code == SSL_ERROR_WANT_READ || code == SSL_ERROR_WANT_WRITE) return 0;
+  const unsigned long cause = ERR_peek_error();
+  ERR_clear_error();
+  if (code != SSL_ERROR_SSL) return make_error(ECONNRESET);
+  if (ERR_GET_REASON(cause) == SSL_R_HTTP_REQUEST) {
+    std::ignore = send_to_socket(
+        std::string_view(
+            "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: 24\r\n\r\n"
+            "this port needs https://"),
+        {});
+  }
+  const char* const reason = ERR_reason_error_string(cause);
+  return make_error(EPROTO, "TLS: {}", reason != nullptr ? reason : "unknown error");
+}
+
+Result<size_t> Stream::receive_bytes(std::span<char> buffer) {
+  if (!session_) return receive_from_socket(buffer);
+  size_t size = 0;
+  ERR_clear_error();
+  const int result = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size);
+  return convert_tls_result(result, size);
+}
+
+Result<size_t> Stream::send_bytes(std::span<const char> first, std::span<const char> second) {
+  if (!session_) return send_to_socket(first, second);
+  // A head shares its record and its system call with the start of the body.
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH>
+      record;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  if (first.empty()) {
+    first = second;
+  } else if (first.size() < record.size()) {
+    second = second.first(std::min(second.size(), record.size() - first.size()));
+    first = {record.begin(),
+             std::ranges::copy(second, std::ranges::copy(first, record.begin()).out).out};
+  }
+  size_t size = 0;
+  ERR_clear_error();
+  const int result = SSL_write_ex(session_.get(), first.data(), first.size(), &size);
+  return convert_tls_result(result, size);
+}
 
 void Stream::record_events(uint32_t events) {
   may_have_input_ |= (events & EPOLLIN) != 0;
   has_hangup_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
 }
 
-Result<size_t> Stream::receive_bytes(std::span<char> buffer) {
+Result<size_t> Stream::receive_from_socket(std::span<char> buffer) {
   if (!may_have_input_ && !has_hangup_) return 0;
   const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_.get(), buffer.data(), buffer.size(), 0));
   if (size == 0) return make_error(ECONNRESET);
@@ -29,7 +119,7 @@ Result<size_t> Stream::receive_bytes(std::span<char> buffer) {
   return convert_result(size);
 }
 
-Result<size_t> Stream::send_bytes(std::span<const char> first, std::span<const char> second) {
+Result<size_t> Stream::send_to_socket(std::span<const char> first, std::span<const char> second) {
   std::array parts = {iovec{const_cast<char*>(first.data()), first.size()},
                       iovec{const_cast<char*>(second.data()), second.size()}};
   msghdr message{};
@@ -38,6 +128,9 @@ Result<size_t> Stream::send_bytes(std::span<const char> first, std::span<const c
   return convert_result(TEMP_FAILURE_RETRY(sendmsg(socket_.get(), &message, MSG_NOSIGNAL)));
 }
 
-void Stream::end_output() { shutdown(socket_.get(), SHUT_WR); }
+void Stream::end_output() {
+  if (session_ && SSL_shutdown(session_.get()) < 0) ERR_clear_error();
+  shutdown(socket_.get(), SHUT_WR);
+}
 
 }  // namespace poolfs::http

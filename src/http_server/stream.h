@@ -1,5 +1,8 @@
 #pragma once
 
+#include <openssl/bio.h>
+
+#include <memory>
 #include <span>
 
 #include "common/os/file_descriptor.h"
@@ -7,11 +10,19 @@
 
 namespace poolfs::http {
 
+struct TlsSessionDeleter {
+  void operator()(SSL* session) const;
+};
+using TlsSession = std::unique_ptr<SSL, TlsSessionDeleter>;
+
 // The bytes of a non-blocking socket. A transfer returns 0 if it would block, and an edge-triggered
 // event then follows. Used by one thread at a time.
 class Stream {
  public:
-  explicit Stream(FileDescriptor socket) : socket_(std::move(socket)) {}
+  // With a `session`, the first transfers also do its handshake.
+  explicit Stream(FileDescriptor socket, TlsSession session = nullptr);
+  Stream(const Stream&) = delete;
+  Stream& operator=(const Stream&) = delete;
 
   int get_socket() const { return socket_.get(); }
   // `events` are those of epoll.
@@ -23,7 +34,14 @@ class Stream {
   void end_output();
 
  private:
+  // OpenSSL's own socket BIO would raise SIGPIPE.
+  static const BIO_METHOD* get_bio_method();
+  Result<size_t> receive_from_socket(std::span<char> buffer);
+  Result<size_t> send_to_socket(std::span<const char> first, std::span<const char> second);
+  Result<size_t> convert_tls_result(int result, size_t size);
+
   FileDescriptor socket_;
+  TlsSession session_;
   // A short read has emptied the socket, which saves the call that would give EAGAIN.
   bool may_have_input_ = true;
   // The end of the input has no event of its own if it arrives together with data.

@@ -21,13 +21,24 @@ class HttpTest : public FileSystemFixture {
   }
 
   void TearDown() override {
-    http_server_.reset();
+    stop_http_server();
     if (!IsSkipped()) expect_consistent_pool();
   }
 
-  void start_http_server(http::Options options) {
-    if (options.listen_address.empty()) options.listen_address = "http://127.0.0.1:0/";
-    http::Listener listener = REQUIRE(http::Listener::open(options));
+  void stop_http_server() {
+    http_server_.reset();
+    token_poller_ = {};
+    access_.reset();
+  }
+
+  void start_http_server(http::Options options, const AccessOptions& access_options = {}) {
+    stop_http_server();
+    if (options.listen_address.empty())
+      options.listen_address =
+          access_options.tls_key_file.empty() ? "http://127.0.0.1:0/" : "https://127.0.0.1:0/";
+    access_ = REQUIRE(AccessServices::open(access_options));
+    http::Listener listener = REQUIRE(http::Listener::open(options, *access_));
+    if (should_poll_tokens_) token_poller_ = REQUIRE(access_->start_polling(*host_.operator->()));
     url_ = listener.url;
     http_server_ =
         REQUIRE(http::Server::start(std::move(listener), *host_.operator->(), statistics_));
@@ -42,6 +53,10 @@ class HttpTest : public FileSystemFixture {
   TestHost host_;
   TestHost other_;
   http::Statistics statistics_;
+  // The polls would disturb the tests that count or intercept accesses to the pool.
+  bool should_poll_tokens_ = false;
+  std::unique_ptr<AccessServices> access_;
+  std::jthread token_poller_;
   std::unique_ptr<http::Server> http_server_;
   std::string url_;
   uid_t uid_ = geteuid();  // Of the client.

@@ -161,11 +161,11 @@ TEST(HttpNetworkTest, ClientsActAsTheirUsersWithTheirGroups) {
   const TemporaryDirectory directory;
   const Path pool = directory.get_path() / "pool";
   run_poolfs_checked({"mkfs", pool, "--size", "64M"});
-  EXPECT_THAT(
-      run_shell_checked(R"(exec unshare --mount --net "$@")",
-                        {get_source_directory() / "tests/http/other_machine.sh",
-                         get_poolfs_binary(), pool, directory.get_path()}),
-      testing::EndsWith("not a loopback address; set --http-token-file\nbin\ndaemon\nnobody\n"));
+  EXPECT_THAT(run_shell_checked(R"(exec unshare --mount --net "$@")",
+                                {get_source_directory() / "tests/http/other_machine.sh",
+                                 get_poolfs_binary(), pool, directory.get_path()}),
+              testing::EndsWith("not a loopback address; set --http-token-file, or run `poolfs "
+                                "token create` first\nbin\ndaemon\nnobody\n"));
 }
 
 }  // namespace

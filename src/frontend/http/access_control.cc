@@ -1,67 +1,41 @@
 #include "frontend/http/access_control.h"
 
 #include <arpa/inet.h>
-#include <sodium.h>
 #include <strings.h>
 
 #include "common/net/local_peer.h"
-#include "common/text.h"
 #include "frontend/http/users.h"
 
 namespace poolfs::http {
-namespace {
 
-// Returns the Bearer token, or the password of Basic authentication.
-std::string get_offered_token(const RequestHead& head) {
-  std::string_view value = head.find_header("Authorization").value_or("");
-  const bool is_bearer = consume_prefix_ignoring_case(value, "Bearer ");
-  if (!is_bearer && !consume_prefix_ignoring_case(value, "Basic ")) return {};
-  value.remove_prefix(std::min(value.find_first_not_of(' '), value.size()));
-  if (is_bearer) return std::string(value);
-  std::string credentials(value.size(), '\0');
-  size_t size = 0;
-  if (sodium_base642bin(reinterpret_cast<uint8_t*>(credentials.data()), credentials.size(),
-                        value.data(), value.size(), nullptr, &size, nullptr,
-                        sodium_base64_VARIANT_ORIGINAL) != 0) {
-    return {};
-  }
-  std::string_view password(credentials.data(), size);
-  take_field(password, ':');
-  return std::string(password);
-}
-
-}  // namespace
-
-Result<AccessControl> AccessControl::create(const Options& options, const SocketAddress& address) {
+Result<AccessControl> AccessControl::create(const Options& options, const SocketAddress& address,
+                                            AccessServices& services) {
   AccessControl control;
   control.options_ = options;
   control.remote_caller_ = TRY(find_remote_caller(options));
-  if (!options.token_file.empty()) {
-    control.token_key_ = derive_token_key(TRY(read_http_token(options.token_file)));
-  } else if (!address.is_loopback()) {
-    return make_error(EACCES, "{} is not a loopback address; set {}", options.listen_address,
-                      options.token_option);
-  }
+  control.authorizer_ = TRY(services.create_authorizer({.address = options.listen_address,
+                                                        .is_loopback = address.is_loopback(),
+                                                        .is_read_only = options.is_read_only,
+                                                        .token_file = options.token_file,
+                                                        .token_option = options.token_option}));
   return control;
 }
 
-Result<void> AccessControl::check_request(const RequestHead& head, Method method) const {
+AccessDecision AccessControl::authorize_request(const RequestHead& head, Method method,
+                                                const ObjectPath* path,
+                                                const std::stop_token& stop_token) const {
   // A web page must not act as the user of the browser, or with the password that it has cached.
-  if (head.find_header("Origin") || head.find_header("Sec-Fetch-Site")) {
-    return make_error(EACCES, "requests of web browsers are refused");
-  }
-  TRY(token_key_ ? check_token(head) : check_host(head));
-  if (options_.is_read_only && is_change(method)) {
-    return make_error(EROFS, "this HTTP listener is read-only");
-  }
-  return {};
-}
-
-Result<void> AccessControl::check_token(const RequestHead& head) const {
-  const TokenKey key = derive_token_key(get_offered_token(head));
-  if (sodium_memcmp(key.data(), token_key_->data(), key.size()) == 0) return {};
-  return make_error(ENOKEY, "send the content of {} as Bearer token or as password",
-                    options_.token_option);
+  if (head.find_header("Origin") || head.find_header("Sec-Fetch-Site"))
+    return {.result = make_error(EACCES, "requests of web browsers are refused")};
+  const std::string credential =
+      parse_authorization(head.find_header("Authorization").value_or(""));
+  AccessRequest request{.credential = credential,
+                        .mode = is_change(method) ? AccessMode::kWrite : AccessMode::kRead,
+                        .stop_token = stop_token};
+  if (path != nullptr) request.path = path->get_components();
+  AccessDecision decision = authorizer_.authorize_request(request);
+  if (decision.result && decision.is_anonymous) decision.result = check_host(head);
+  return decision;
 }
 
 // A page whose own domain resolves to loopback (DNS rebinding) sends neither of the browser's

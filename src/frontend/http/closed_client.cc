@@ -36,7 +36,8 @@ Result<void> probe_remote_client(Stream& stream) {
   const int socket = stream.get_socket();
   constexpr std::string_view kProbe = "HTTP/1.1 100 Continue\r\n\r\n";
   std::string_view unsent = kProbe;
-  const auto is_probe_partial = [&] { return !unsent.empty() && unsent != kProbe; };
+  bool has_started = false;  // TLS may have buffered the probe although it reports nothing as sent.
+  const auto is_probe_partial = [&] { return has_started && !unsent.empty(); };
   auto deadline = std::chrono::steady_clock::now() + kProbeTimeout;
   int previous_size = 0;
   bool is_expired = false;
@@ -51,6 +52,7 @@ Result<void> probe_remote_client(Stream& stream) {
     bool has_progress = unacknowledged_size < std::exchange(previous_size, unacknowledged_size);
     // An empty send queue has room for the whole probe.
     if (unacknowledged_size == 0) {
+      has_started = true;
       const Result<size_t> size = stream.send_bytes(unsent);
       if (!size) break;
       unsent.remove_prefix(*size);

@@ -4,24 +4,29 @@
 #include "frontend/cache/buffer_budget.h"
 #include "frontend/http/access_control.h"
 #include "frontend/http/methods/exchange.h"
+#include "frontend/http/tls_acceptor.h"
 #include "http_server/socket_server.h"
 
 namespace poolfs::http {
 
 // The part of a Server that wrong options can fail. It needs no pool and starts no thread.
 struct Listener {
-  static Result<Listener> open(Options options);
+  // `services` must outlive the server.
+  static Result<Listener> open(Options options, AccessServices& services);
 
   FileDescriptor socket;
   std::string url;
   AccessControl access_control;
   size_t max_connection_count = 0;
   std::chrono::seconds idle_timeout{};
+  std::shared_ptr<TlsAcceptor> tls_acceptor;  // Null without TLS.
+  AccessLog* access_log = nullptr;
 };
 
 // Opens the listeners that have an address, with the common settings of `options`. The second
 // refuses every change.
-Result<std::vector<Listener>> open_listeners(const Options& options, Options read_only_options);
+Result<std::vector<Listener>> open_listeners(const Options& options, Options read_only_options,
+                                             AccessServices& services);
 
 class Server {
  public:
@@ -55,14 +60,14 @@ class Server {
 
   const CacheStore store_;
   Statistics& statistics_;
-  const AccessControl access_control_;
-  ListenerState state_{statistics_};
+  ListenerState state_;
   AdmissionQueue read_queue_{kReadSlotCount, statistics_.queued_count};
   AdmissionQueue change_queue_{kChangeSlotCount, statistics_.queued_count};
   // Bounds the use of the pool by clients without a token, and keeps a probe from waiting for
   // reads.
   AdmissionQueue probe_queue_{1, statistics_.queued_count};
   std::stop_source stop_source_;
+  const std::stop_token stop_token_ = stop_source_.get_token();
   SocketServer socket_server_;
 };
 

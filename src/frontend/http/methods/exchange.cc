@@ -38,13 +38,31 @@ Exchange::Exchange(ListenerState& listener, const RequestHead& head, Client& cli
     : listener_(listener),
       head_(head),
       client_(client),
-      admission_(admission),
+      admission_(std::move(admission)),
       request_(std::move(request)) {
+  if (listener.access_log != nullptr && client.address.empty()) {
+    SocketAddress peer;
+    if (getpeername(client.stream.get_socket(), peer.get_pointer(), &peer.size) == 0)
+      client.address = peer.format_text();
+  }
   if (!request_) return;
   is_action_lookup_ = method_ == Method::kGet && find_bazel_cache(request_->path, kActionDirectory);
   change_entry_.emplace(listener.changes, request_->path.format_text(), client.stream.get_socket(),
                         is_change(method_));
   if (method_ == Method::kPut) record_upload_result(start_upload());
+}
+
+Exchange::~Exchange() {
+  if (listener_.access_log == nullptr) return;
+  listener_.access_log->add_record({.protocol = "http",
+                                    .client_address = client_.address,
+                                    .token_name = admission_.token_name,
+                                    .method = head_.method,
+                                    .path = get_target_path(head_.target),
+                                    .status = static_cast<int>(status_),
+                                    .received_bytes = received_size_,
+                                    .sent_bytes = client_.sent_body_size,
+                                    .duration = std::chrono::steady_clock::now() - start_time_});
 }
 
 Result<void> Exchange::start_upload() {
@@ -73,6 +91,7 @@ std::span<std::byte> Exchange::get_body_buffer() {
 
 void Exchange::receive_data(std::span<const std::byte> data) {
   listener_.statistics.received_bytes += data.size();
+  received_size_ += data.size();
   if (upload_) record_upload_result(upload_->append_data(data));
 }
 
@@ -88,12 +107,18 @@ Response Exchange::make_response() {
       (method_ == Method::kGet || method_ == Method::kHead)) {
     response.status = status::kNotFound;
   }
+  status_ = response.status;
   return response;
 }
 
 Result<Response> Exchange::execute_request() {
   if (!request_) return tl::make_unexpected(request_.error());
   const Request& request = *request_;
+  // The token may have been revoked while the body arrived.
+  if (is_change(method_))
+    TRY(listener_.access_control
+            .authorize_request(head_, method_, &request.path, request.caller.stop_token)
+            .result);
   // A request that follows the client's close may have overtaken this one. If the client closes
   // after this check, such a request waits for `change_entry_`.
   if (is_change(method_)) TRY(check_client_is_open(client_.stream, head_.is_http_1_0));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "frontend/cache/buffered_upload.h"
+#include "frontend/http/access_control.h"
 #include "frontend/http/change_table.h"
 #include "frontend/http/methods/request.h"
 #include "frontend/http/statistics.h"
@@ -11,6 +12,8 @@ namespace poolfs::http {
 // What all requests of one listener share.
 struct ListenerState {
   Statistics& statistics;
+  const AccessControl access_control;
+  AccessLog* const access_log;  // Or null.
   ChangeTable changes{};
 };
 
@@ -19,6 +22,7 @@ struct Admission {
   Method method = Method::kOther;
   bool should_miss_on_outage = false;
   bool is_client_admitted = false;  // The request itself may still be invalid.
+  std::string token_name{};
 };
 
 // One request for an object, from its headers to its response.
@@ -26,6 +30,10 @@ class Exchange : public RequestHandler {
  public:
   Exchange(ListenerState& listener, const RequestHead& head, Client& client, Admission admission,
            Result<Request> request);
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+  // Writes the access log.
+  ~Exchange() override;
 
   bool is_admitted() const override { return admission_.is_client_admitted; }
   bool needs_body() const override { return request_.has_value(); }
@@ -45,6 +53,8 @@ class Exchange : public RequestHandler {
   const Method method_ = admission_.method;
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   bool is_action_lookup_ = false;  // True for a GET of an action result of Bazel.
+  uint64_t received_size_ = 0;
+  unsigned status_ = 499;  // The code that nginx logs for a request without a response.
   Result<Request> request_;
   std::optional<ChangeTable::Entry> change_entry_;
   std::optional<BufferedUpload> upload_;  // Of a PUT that has not failed.
