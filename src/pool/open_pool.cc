@@ -16,16 +16,18 @@ Result<std::shared_ptr<Pool>> open_pool(const std::string& location, const PoolO
 
 Result<std::shared_ptr<Pool>> open_remote_pool(const std::string& location, const TokenKey& key,
                                                const RemotePoolOptions& options) {
-  const PoolUrl url = TRY(parse_pool_url(location));
+  PoolUrl url = TRY(parse_pool_url(location));
   RemotePoolOptions member_options = options;
-  if (url.is_ring) member_options.ring = std::make_shared<RingDirectory>(url.machine_count);
+  if (url.is_ring()) member_options.ring = std::make_shared<RingDirectory>(url.machines.size());
   std::vector<std::shared_ptr<Pool>> members;
-  for (size_t count = url.members.size(); members.size() < count;) {
+  while (members.size() < url.members.size()) {
     const std::string member_url = format_member_url(url.members[members.size()]);
     members.push_back(TRY(RemotePool::open_url(member_url, key, member_options)));
-    if (url.is_ring && members.size() == 1) {
-      count = std::min<size_t>(count, TRY(fetch_label(*members[0])).geometry.member_count);
-    }
+    if (!url.is_ring() || members.size() > 1) continue;
+    const MemberLabel label = TRY(fetch_label(*members[0]));
+    const bool is_partitioned = label.is_valid() && label.geometry.is_partitioned();
+    TRY(url.select_members(label.geometry.member_count, is_partitioned));
+    if (is_partitioned) member_options.ring->set_partition_count(url.members.size());
   }
   if (members.size() == 1) return members[0];
   return open_striped_pool(location, std::move(members));

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 #include <sstream>
 
@@ -29,16 +30,22 @@ Result<PoolUrl> parse_members(const std::string& location) {
   PoolUrl url;
   for (const std::string& member : TRY(split_addresses(location, ','))) {
     url.members.push_back(TRY(split_addresses(member, '+')));
-    url.is_ring |= url.members.back().size() >= kMinRingSize;
+    if (url.members.back().size() >= kMinRingSize) url.machines = url.members.back();
   }
-  if (!url.is_ring) return url;
+  if (!url.is_ring()) return url;
   if (url.members.size() > 1) return make_error(EINVAL, "a member has at most 2 replicas");
-  url.machine_count = url.members.front().size();
-  url.members = TRY(expand_ring(url.members.front()));
+  url.members = TRY(expand_ring(url.machines));
   return url;
 }
 
 }  // namespace
+
+Result<void> PoolUrl::select_members(size_t member_count, bool is_partitioned) {
+  if (!is_ring()) return {};
+  if (is_partitioned) members = TRY(expand_ring(machines, member_count));
+  members.resize(std::clamp<size_t>(member_count, 1, members.size()));
+  return {};
+}
 
 Result<PoolUrl> parse_pool_url(const std::string& location) {
   Result<PoolUrl> url = parse_members(location);
@@ -60,10 +67,12 @@ Result<std::string> get_replica_address(const std::string& machine, uint32_t fil
   return replace_port(address, port + file_index);
 }
 
-Result<std::vector<MemberAddresses>> expand_ring(const std::vector<std::string>& machines) {
+Result<std::vector<MemberAddresses>> expand_ring(const std::vector<std::string>& machines,
+                                                 size_t partition_count) {
   std::vector<MemberAddresses> members;
   std::set<std::string> addresses;
-  const std::vector<MemberPlacement> placements = compute_ring_placement(machines.size());
+  const std::vector<MemberPlacement> placements =
+      compute_ring_placement(machines.size(), partition_count);
   for (const MemberPlacement& placement : placements) {
     MemberAddresses& member = members.emplace_back();
     for (const auto& [machine_index, file_index] : placement) {

@@ -21,6 +21,12 @@ constexpr bool has_metadata_machines(size_t machine_count) { return machine_coun
 
 // Returns the members of a new pool. An existing pool may have fewer. Machine K has member K in its
 // file 0, unless it is the second metadata machine.
-std::vector<MemberPlacement> compute_ring_placement(size_t machine_count);
+//
+// With a `partition_count`, returns the members of a partitioned pool. Each machine then has an
+// equal share of the primaries and of the backups, and the backups of its primaries are on
+// different machines. Member 0 has the same placement in both kinds of pool, so a host can ask it
+// for the kind.
+std::vector<MemberPlacement> compute_ring_placement(size_t machine_count,
+                                                    size_t partition_count = 0);
 
 }  // namespace poolfs

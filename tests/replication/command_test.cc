@@ -161,6 +161,31 @@ TEST(RingPlacementTest, EverySizeHasDistinctFilesAndTwoMachinesForEachMember) {
   }
 }
 
+TEST(RingPlacementTest, PartitionsAreSpreadEvenlyAlsoAfterAFailover) {
+  for (size_t count = kMinRingSize; count <= kMaxMemberCount; ++count) {
+    for (size_t partition_count = count; partition_count <= kMaxMemberCount; ++partition_count) {
+      SCOPED_TRACE(fmt::format("{} machines, {} partitions", count, partition_count));
+      const std::vector<MemberPlacement> members = compute_ring_placement(count, partition_count);
+      ASSERT_EQ(members.size(), partition_count);
+      EXPECT_EQ(members[0][1].machine_index, compute_ring_placement(count)[0][1].machine_index);
+      std::set<std::pair<size_t, uint32_t>> files;
+      std::map<std::pair<size_t, size_t>, size_t> pair_counts;
+      std::array replica_counts = {std::vector<size_t>(count), std::vector<size_t>(count)};
+      for (const MemberPlacement& member : members) {
+        ASSERT_NE(member[0].machine_index, member[1].machine_index);
+        const size_t pair_count = ++pair_counts[{member[0].machine_index, member[1].machine_index}];
+        EXPECT_LE(pair_count, divide_up(divide_up(partition_count, count), count - 1));
+        for (const size_t role : {0, 1}) {
+          EXPECT_TRUE(files.emplace(member[role].machine_index, member[role].file_index).second);
+          ++replica_counts[role].at(member[role].machine_index);
+        }
+      }
+      for (const std::vector<size_t>& counts : replica_counts)
+        EXPECT_LE(std::ranges::max(counts) - std::ranges::min(counts), 1);
+    }
+  }
+}
+
 TEST(PoolUrlTest, ExpandsPairsAndRings) {
   EXPECT_THAT(REQUIRE(parse_pool_url("tcp://a:1 + tcp://b:2, c:3/")).members,
               ElementsAre(ElementsAre("a:1", "b:2"), ElementsAre("c:3")));

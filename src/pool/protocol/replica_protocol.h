@@ -34,7 +34,8 @@ struct MemberIdentity {
   uint64_t pool_id = 0;
   uint64_t file_size = 0;
   uint32_t member_index = 0;
-  uint32_t member_count = 0;
+  uint16_t member_count = 0;
+  uint16_t is_partitioned = 0;
 
   bool operator==(const MemberIdentity&) const = default;
   bool is_known() const { return file_size != 0; }

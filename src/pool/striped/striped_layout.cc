@@ -10,11 +10,13 @@ bool StripeGeometry::is_valid() const {
     return size != 0 && size <= kMaxSize && size % kMemberHeaderSize == 0;
   };
   return member_count >= 2 && member_count <= kMaxMemberCount && first_data_member <= 1 &&
-         is_page_count(stripe_size) && is_page_count(to_integer(region.offset)) &&
-         is_page_count(region.size);
+         is_page_count(region.size) &&
+         (is_partitioned() ||
+          (is_page_count(stripe_size) && is_page_count(to_integer(region.offset))));
 }
 
 uint64_t StripeGeometry::get_member_size(uint32_t member_index) const {
+  if (is_partitioned()) return region.size;
   const Region stripes = get_member_stripes(member_index);
   return to_integer(stripes.offset) + stripes.size +
          round_up((stripes.size / stripe_size + 1) * sizeof(Word), kMemberHeaderSize);

@@ -20,7 +20,8 @@ struct StripePiece {
   PoolOffset version_word{};  // Of the stripe, in the member.
 };
 
-// Equal in all members of a pool, and zero in a pool that is not striped.
+// Equal in all members of a pool, and zero in a pool with one member. A partitioned pool has a
+// `stripe_size` of 0, and its `region` is the whole file of a member.
 struct StripeGeometry {
   uint64_t pool_id = 0;
   Region region;  // The logical offsets that are striped.
@@ -32,9 +33,12 @@ struct StripeGeometry {
   // The other functions require this.
   bool is_valid() const;
 
+  bool is_partitioned() const { return member_count != 0 && stripe_size == 0; }
+  uint64_t get_member_size(uint32_t member_index) const;
+
+  // These require a striped pool.
   uint32_t get_data_member_count() const { return member_count - first_data_member; }
   uint64_t get_pool_size() const { return to_integer(region.offset) + region.size; }
-  uint64_t get_member_size(uint32_t member_index) const;
   // The bytes of a member that hold its stripes.
   Region get_member_stripes(uint32_t member_index) const;
   // The bytes before `region` count as one stripe of member 0, without a version word.

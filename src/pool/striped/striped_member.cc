@@ -27,7 +27,8 @@ Result<MemberLabel> read_label(Pool& member) {
   const MemberLabel label = TRY(fetch_label(member));
   if (!label.is_valid()) {
     return make_error(EINVAL,
-                      "{}: not a member of a striped pool; see --servers and --member of mkfs",
+                      "{}: not a member of a striped pool, or of a partitioned one; see --servers "
+                      "and --member of mkfs",
                       member.get_location());
   }
   // A server keeps no history for a pool whose superblock it cannot decode.
@@ -74,18 +75,18 @@ namespace {
 // Verifies all members in parallel, since a failover waits for this.
 class HighWaterMarkVerifier {
  public:
-  HighWaterMarkVerifier(std::span<MemberConnection> members, const std::stop_token& stop_token)
-      : members_(members), stop_token_(stop_token), states_(members.size()) {}
+  HighWaterMarkVerifier(std::span<MemberConnection> members,
+                        std::span<const HighWaterMarkPair> pairs, const std::stop_token& stop_token)
+      : members_(members), pairs_(pairs), stop_token_(stop_token), states_(members.size()) {}
 
   // Returns false if a high-water mark changed meanwhile.
   Result<bool> try_verification() {
     // The high-water marks are loaded first, because a later value could exceed the loaded history.
-    TRY(load_arrays(get_high_water_mark_address(0), &MemberState::high_water_marks));
-    TRY(load_arrays(kBatchHistoryOffset, &MemberState::runs));
-    for (uint32_t index = 1; index < members_.size(); ++index) {
-      TRY(check_high_water_mark(0, index));
-      TRY(check_high_water_mark(index, 0));
-    }
+    TRY(load_arrays(&HighWaterMarkPair::holder_index, get_high_water_mark_address(0),
+                    &MemberState::high_water_marks));
+    TRY(load_arrays(&HighWaterMarkPair::subject_index, kBatchHistoryOffset, &MemberState::runs));
+    for (const auto& [holder_index, subject_index] : pairs_)
+      TRY(check_high_water_mark(holder_index, subject_index));
     TRY(execute_batches());
     const auto has_verified_run = [](const PoolOperation& swap) {
       return swap.observed == swap.expected || swap.observed.tag == swap.desired.tag;
@@ -102,9 +103,12 @@ class HighWaterMarkVerifier {
     std::vector<PoolOperation> batch;
   };
 
-  Result<void> load_arrays(PoolOffset address, auto array) {
-    for (MemberState& state : states_)
+  Result<void> load_arrays(uint32_t HighWaterMarkPair::*index, PoolOffset address, auto array) {
+    for (MemberState& state : states_) state.batch.clear();
+    for (const HighWaterMarkPair& pair : pairs_) {
+      MemberState& state = states_[pair.*index];
       state.batch = {PoolOperation::make_load(address, state.*array)};
+    }
     TRY(execute_batches());
     for (MemberState& state : states_) state.batch.clear();
     return {};
@@ -147,18 +151,28 @@ class HighWaterMarkVerifier {
   }
 
   const std::span<MemberConnection> members_;
+  const std::span<const HighWaterMarkPair> pairs_;
   const std::stop_token& stop_token_;
   std::vector<MemberState> states_;
 };
 
 }  // namespace
 
-Result<void> verify_all_high_water_marks(std::span<MemberConnection> members,
-                                         const std::stop_token& stop_token) {
-  HighWaterMarkVerifier verifier(members, stop_token);
+Result<void> verify_high_water_marks(std::span<MemberConnection> members,
+                                     std::span<const HighWaterMarkPair> pairs,
+                                     const std::stop_token& stop_token) {
+  HighWaterMarkVerifier verifier(members, pairs, stop_token);
   while (!TRY(verifier.try_verification())) {
   }
   return {};
+}
+
+Result<void> verify_all_high_water_marks(std::span<MemberConnection> members,
+                                         const std::stop_token& stop_token) {
+  std::vector<HighWaterMarkPair> pairs;
+  for (uint32_t index = 1; index < members.size(); ++index)
+    pairs.insert(pairs.end(), {{0, index}, {index, 0}});
+  return verify_high_water_marks(members, pairs, stop_token);
 }
 
 Result<void> clear_high_water_marks(const PoolMemory& member) {

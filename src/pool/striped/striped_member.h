@@ -1,14 +1,15 @@
-// A connection to one member of a striped pool, and the checks that it is the right member.
+// A connection to one member of a striped or partitioned pool, and the checks that it is the right
+// member.
 //
 // A member that was replaced by an older copy is consistent in itself, but not with the others.
 // Member 0 therefore holds a *high-water mark* for each other member, and each of those holds one
 // for member 0: the word {position, run ID} of the latest batch of the subject on which the holder
-// depends.
+// depends. In a partitioned pool, every member holds one for each other member.
 //
 // Invariants:
 // 1. A batch raises the high-water mark before it stores anything that depends on the subject: a
 //    commit depends on its data, and data depends on the batch that allocated its blocks.
-// 2. The run ID of a high-water mark changes only by the CAS of verify_all_high_water_marks(),
+// 2. The run ID of a high-water mark changes only by the CAS of verify_high_water_marks(),
 //    after the subject's history was found to contain the high-water mark.
 // 3. Raising fails if the run ID differs. So a commit that was delayed past a restart of the
 //    subject cannot publish data that the restart has lost.
@@ -57,7 +58,17 @@ class MemberConnection {
   bool is_connected_ = false;
 };
 
-// Fails with ESTALE unless each member has every batch on which another depends.
+struct HighWaterMarkPair {
+  uint32_t holder_index = 0;
+  uint32_t subject_index = 0;
+};
+
+// Fails with ESTALE, and changes nothing, unless each subject has every batch on which its holder
+// depends. Uses only the members that `pairs` names, which must be connected.
+Result<void> verify_high_water_marks(std::span<MemberConnection> members,
+                                     std::span<const HighWaterMarkPair> pairs,
+                                     const std::stop_token& stop_token);
+// The same for all marks of a striped pool.
 Result<void> verify_all_high_water_marks(std::span<MemberConnection> members,
                                          const std::stop_token& stop_token);
 

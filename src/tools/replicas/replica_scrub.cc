@@ -161,14 +161,18 @@ Result<std::vector<std::string>> scrub_replicas(const PoolUrl& url, const TokenK
 }
 
 Result<std::vector<std::string>> repair_replicas(const PoolUrl& url, const TokenKey& key) {
+  PoolUrl member_list;
+  for (const MemberReport& member : fetch_member_reports(url, key)) {
+    std::ranges::transform(member.replicas, std::back_inserter(member_list.members.emplace_back()),
+                           &ReplicaReport::address);
+  }
   std::vector<std::string> changes;
-  const size_t member_count = fetch_member_reports(url, key).size();
-  for (size_t index = 0; index < member_count; ++index) {
-    auto change = repair_member(url, index, key);
+  for (size_t index = 0; index < member_list.members.size(); ++index) {
+    auto change = repair_member(member_list, index, key);
     // After a server has failed, the next attempt waits for the new primary.
     for (int count = 1; !change && change.error().code != EUCLEAN && count < kMaxAttemptCount;
          ++count)
-      change = repair_member(url, index, key);
+      change = repair_member(member_list, index, key);
     if (!TRY(change).empty()) changes.push_back(*change);
   }
   return changes;

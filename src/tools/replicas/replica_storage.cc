@@ -99,7 +99,8 @@ MemberIdentity make_member_identity(const Superblock& superblock, uint64_t file_
   return {.pool_id = superblock.geometry.hash_seed,
           .file_size = file_size,
           .member_index = superblock.label.member_index,
-          .member_count = std::max<uint32_t>(superblock.label.geometry.member_count, 1)};
+          .member_count = std::max<uint16_t>(superblock.label.geometry.member_count, 1),
+          .is_partitioned = superblock.label.geometry.is_partitioned()};
 }
 
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {

@@ -140,16 +140,18 @@ std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKe
     futures.push_back(std::async(std::launch::async, fetch_member_report, addresses, key, options));
   }
   std::vector<MemberReport> members;
-  size_t member_count = futures.size();
-  for (auto& future : futures) {
-    const ReplicaStatus* status =
-        find_status(members.emplace_back(future.get()),
-                    [](const ReplicaStatus& candidate) { return candidate.identity.is_known(); });
-    if (url.is_ring && status != nullptr) {
-      member_count = std::min<size_t>(member_count, status->identity.member_count);
-    }
+  for (auto& future : futures) members.push_back(future.get());
+  for (size_t index = 0; url.is_ring() && index < members.size(); ++index) {
+    const ReplicaStatus* status = find_status(members[index], [](const ReplicaStatus& candidate) {
+      return candidate.identity.is_known();
+    });
+    if (status == nullptr) continue;
+    PoolUrl pool_url = url;
+    const MemberIdentity identity = status->identity;
+    if (!pool_url.select_members(identity.member_count, identity.is_partitioned != 0)) break;
+    if (identity.is_partitioned != 0) return fetch_member_reports({pool_url.members}, key, options);
+    members.resize(std::min(members.size(), pool_url.members.size()));
   }
-  members.resize(member_count);
   return members;
 }
 

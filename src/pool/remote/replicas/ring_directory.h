@@ -15,13 +15,15 @@ class RingDirectory {
   explicit RingDirectory(size_t machine_count)
       : placements_(compute_ring_placement(machine_count)), machines_(machine_count) {}
 
+  // Replaces the placement of a striped pool.
+  void set_partition_count(size_t partition_count);
   // Ignores a replica that the placement does not have.
   void record_replica(uint32_t member_index, uint32_t file_index, const std::string& address);
   MemberAddresses list_replicas(uint32_t member_index);
 
  private:
-  const std::vector<MemberPlacement> placements_;
   std::mutex mutex_;
+  std::vector<MemberPlacement> placements_;
   std::vector<std::string> machines_;  // Each is empty until one of its replicas is recorded.
 };
 
