@@ -46,7 +46,7 @@ Result<SocketAddress> resolve_listen_address(const ServerOptions& options) {
 
 Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<MappedPool> pool,
                                                           const ServerOptions& options) {
-  const TokenKey key = TRY(load_token_key(options.token_file));
+  const TokenKey key = TRY(load_token_key(options.token_file, options.second_token_file));
   auto server = std::make_unique<MemoryServer>(std::move(pool), key, options.process);
   TRY(server->open_port(options));
   if (options.is_formatted) {

@@ -15,6 +15,7 @@ namespace poolfs {
 struct ServerOptions {
   std::string listen_address = "127.0.0.1:7468";  // Port 0 selects a free port.
   std::filesystem::path token_file{};             // Required unless the address is loopback.
+  std::filesystem::path second_token_file{};      // Also admitted, during a rotation.
   unsigned thread_count = 0;                      // 0 selects one for each core, up to 16.
   HandshakeLimits handshake_limits{};
   // True if the pool has a valid superblock, whose page then holds the dirty flag and the batch

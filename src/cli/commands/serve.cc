@@ -98,7 +98,9 @@ Result<void> check_existing_file(const ReplicaServiceOptions& options) {
 }
 
 Result<int> serve_replicas(const ServeArguments& arguments) {
-  const TokenKey key = TRY(load_token_key(arguments.options.server.token_file));
+  const ServerOptions& server_options = arguments.options.server;
+  const TokenKey key =
+      TRY(load_token_key(server_options.token_file, server_options.second_token_file));
   const bool is_ring = !arguments.ring.machines.empty();
   std::vector<ReplicaServiceOptions> replicas = {arguments.options};
   if (is_ring) replicas = TRY(plan_ring_replicas(arguments.ring, arguments.options, key));
@@ -161,12 +163,22 @@ CLI::Option* add_listen_options(CLI::App& command, ServerOptions& options) {
                                         "Address to listen on; port 0 selects a free port")
                             ->type_name("HOST:PORT")
                             ->capture_default_str();
+  const auto store_token_files = [&options](const std::vector<std::string>& files) {
+    if (files.size() > 2) throw CLI::ValidationError("--token-file", "may be given at most twice");
+    options.token_file = files.front();
+    if (files.size() == 2) options.second_token_file = files.back();
+  };
   command
-      .add_option(
-          "--token-file", options.token_file,
+      .add_option_function<std::vector<std::string>>(
+          "--token-file", store_token_files,
           "File with the secret that clients must know. Without it, the server listens only "
-          "on loopback, and admits only root and the owner of the pool")
-      ->type_name("FILE");
+          "on loopback, and admits only root and the owner of the pool. Give it twice during a "
+          "rotation, "
+          "to admit both tokens")
+      ->type_name("FILE")
+      ->expected(1)
+      ->take_all()
+      ->allow_extra_args(false);
   return listen;
 }
 

@@ -132,10 +132,14 @@ Result<std::string> read_http_token(const std::filesystem::path& token_file) {
       token_file.string());
 }
 
-Result<TokenKey> load_token_key(const std::filesystem::path& token_file) {
+Result<TokenKey> load_token_key(const std::filesystem::path& token_file,
+                                const std::filesystem::path& second_token_file) {
   if (sodium_init() < 0) return make_error(EIO, "cannot initialize libsodium");
   if (token_file.empty()) return derive_token_key("");
-  return read_token(token_file).map(derive_token_key);
+  TokenKey key = derive_token_key(TRY(read_token(token_file)));
+  if (!second_token_file.empty())
+    key.second_key = derive_token_key(TRY(read_token(second_token_file)));
+  return key;
 }
 
 TokenKey derive_token_key(std::string_view token) {
@@ -182,6 +186,17 @@ Result<ClientHello> verify_client_hello(const TokenKey& key, const Challenge& ch
     return make_error(EACCES, "the client has a wrong token");
   }
   return client_hello;
+}
+
+TokenKey select_client_key(const TokenKey& key, const Challenge& challenge, const Frame& frame) {
+  const bool has_second_key =
+      key.second_key && verify_client_hello(key.get_second_key(), challenge, frame);
+  return has_second_key ? key.get_second_key() : key;
+}
+
+bool is_token_refusal(const Frame& frame) {
+  return frame.type == FrameType::kRefusal &&
+         FrameReader(frame.body).read_value<RefusalCause>() == RefusalCause::kWrongToken;
 }
 
 OverwriteRefusal sign_overwrite_refusal(const TokenKey& key, const ClientHello& client_hello) {

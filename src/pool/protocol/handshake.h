@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 #include "pool/integrity/batch_history.h"
 #include "pool/level.h"
@@ -21,9 +22,16 @@ inline uint64_t get_highest_protocol_version() {
   return kLowestProtocolVersion + get_highest_level();
 }
 
-using TokenKey = std::array<uint8_t, 32>;
 using Nonce = std::array<uint8_t, 32>;
 using Proof = std::array<uint8_t, 32>;
+
+// The hash of a token, which is the key of every proof.
+struct TokenKey : std::array<uint8_t, 32> {
+  // During a rotation, a server admits this key too, and tries it on a peer that refuses the first.
+  std::optional<std::array<uint8_t, 32>> second_key{};
+
+  TokenKey get_second_key() const { return {second_key.value()}; }
+};
 
 // Only a primary admits kBatches. Every value other than kControl means kBatches.
 enum class ConnectionPurpose : uint64_t { kControl = UINT64_MAX - 1, kBatches };
@@ -85,8 +93,9 @@ TokenKey derive_token_key(std::string_view token);
 Result<std::string> read_token(const std::filesystem::path& token_file);
 // Also refuses a token that an HTTP header cannot hold.
 Result<std::string> read_http_token(const std::filesystem::path& token_file);
-// Hashes the token. An empty path gives the well-known key.
-Result<TokenKey> load_token_key(const std::filesystem::path& token_file);
+// Hashes the tokens. An empty `token_file` gives the well-known key.
+Result<TokenKey> load_token_key(const std::filesystem::path& token_file,
+                                const std::filesystem::path& second_token_file = {});
 
 // Never returns 0.
 uint64_t generate_random_id();
@@ -97,6 +106,8 @@ Result<Challenge> decode_challenge(const Frame& frame);
 ClientHello make_client_hello(const TokenKey& key, const Challenge& challenge,
                               const ConnectionIdentity& identity,
                               const HistoryPoint& latest_point = {});
+// Returns the one of the two keys with which the rest of the handshake must be verified and signed.
+TokenKey select_client_key(const TokenKey& key, const Challenge& challenge, const Frame& frame);
 // Fails with EACCES if the client has another token, and with EPROTONOSUPPORT for a version that
 // this program does not speak.
 Result<ClientHello> verify_client_hello(const TokenKey& key, const Challenge& challenge,
@@ -106,6 +117,7 @@ OverwriteRefusal sign_overwrite_refusal(const TokenKey& key, const ClientHello& 
 // Returns `server_hello` with its proof.
 ServerHello sign_server_hello(const TokenKey& key, const ClientHello& client_hello,
                               ServerHello server_hello);
+bool is_token_refusal(const Frame& frame);
 // Fails with ESTALE if the server's pool was overwritten, with kNotPrimary if it is a replica other
 // than the primary, and with EACCES for another refusal or if the server has another token.
 Result<ServerHello> verify_server_hello(const TokenKey& key, const ClientHello& client_hello,

@@ -163,7 +163,7 @@ Result<ClientSocket> ClientSocket::connect_to(std::string_view address, millisec
   Error error;
   for (const SocketAddress& candidate : TRY(resolve_address(address))) {
     auto descriptor = connect_socket(candidate, timeout, stop_token);
-    if (descriptor) return ClientSocket(std::move(*descriptor));
+    if (descriptor) return ClientSocket(std::move(*descriptor), candidate, timeout);
     error = descriptor.error();
   }
   return make_error(error.code, "cannot connect to the memory server: {}", describe_error(error));
@@ -187,8 +187,13 @@ Result<ServerHello> ClientSocket::authenticate(const TokenKey& key,
   const ClientHello client_hello = make_client_hello(key, TRY(challenge), identity, latest_point);
   ByteBuffer request;
   encode_message(FrameType::kClientHello, client_hello, request);
-  return verify_server_hello(key, client_hello,
-                             TRY(exchange_frames(request, kMaxHandshakeBodySize, stop_token)));
+  const Frame reply = TRY(exchange_frames(request, kMaxHandshakeBodySize, stop_token));
+  if (!key.second_key || !is_token_refusal(reply))
+    return verify_server_hello(key, client_hello, reply);
+  // The server closes the connection after a refusal.
+  socket_ = TRY(connect_socket(address_, timeout_, stop_token));
+  assembler_ = {};
+  return authenticate(key.get_second_key(), identity, stop_token, latest_point);
 }
 
 Result<Frame> ClientSocket::exchange_frames(std::span<const std::byte> request,

@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string_view>
 
+#include "common/net/socket_address.h"
 #include "common/os/file_descriptor.h"
 #include "pool/protocol/handshake.h"
 #include "pool/protocol/wire_format.h"
@@ -21,6 +22,7 @@ class ClientSocket {
                                          const std::stop_token& stop_token);
 
   // Registers `identity`. On success, the connection that it replaces can execute no more.
+  // Trying the second key of `key` replaces the descriptor.
   Result<ServerHello> authenticate(const TokenKey& key, const ConnectionIdentity& identity,
                                    const std::stop_token& stop_token,
                                    const HistoryPoint& latest_point = {});
@@ -42,9 +44,13 @@ class ClientSocket {
   int get_descriptor() const { return socket_.get(); }
 
  private:
-  explicit ClientSocket(FileDescriptor socket) : socket_(std::move(socket)) {}
+  ClientSocket(FileDescriptor socket, const SocketAddress& address,
+               std::chrono::milliseconds timeout)
+      : socket_(std::move(socket)), address_(address), timeout_(timeout) {}
 
   FileDescriptor socket_;
+  SocketAddress address_;
+  std::chrono::milliseconds timeout_;
   FrameAssembler assembler_;
 };
 

@@ -55,7 +55,7 @@ class HostSession {
  private:
   Result<void> receive_frame(ByteStream& stream);
   Result<void> handle_client_hello(const Frame& frame);
-  Result<ServerHello> admit_host(const ClientHello& client_hello);
+  Result<ServerHello> admit_host(const TokenKey& key, const ClientHello& client_hello);
   tl::unexpected<Error> refuse_client_hello(RefusalCause cause, const Error& error);
   Result<void> begin_batch(Frame frame);
   Result<void> continue_batch(ByteStream& stream);
