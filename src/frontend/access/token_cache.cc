@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/thread/interruptible_sleep.h"
+#include "common/token_file_attributes.h"
 
 namespace poolfs {
 namespace {
@@ -22,6 +23,9 @@ Result<std::shared_ptr<const TokenTable>> TokenCache::load_table(
   const TokenFileVersion version = TRY(load_token_file_version(file_system, stop_token));
   if (version == version_) return table_;
   has_seen_table_ = true;
+  if (version == TokenFileVersion{})
+    spdlog::warn("refusing the pool's tokens: /{} is gone, or has another owner or mode",
+                 kTokenFileName);
   auto table = std::make_shared<const TokenTable>(TRY(load_token_table(file_system, stop_token)));
   version_ = version;
   return table;

@@ -32,19 +32,17 @@ Result<TokenFile> read_token_file(FileSystem& file_system, const Caller& caller,
   return TokenFile{std::move(file), text.size(), TRY(TokenTable::parse(text))};
 }
 
-// Fails with ErrorKind::kPreconditionFailed if another call has created the file meanwhile.
-Result<void> create_token_file(FileSystem& file_system, std::span<const std::byte> content) {
-  const auto result = file_system.publish_file({}, kRootInode, kTokenFileName, kTokenFileMode,
-                                               content, {.allows_existing = false});
-  if ((has_error_kind(result, ErrorKind::kPreconditionFailed) ||
-       (!result && result.error().code == EISDIR)) &&
-      !TRY(find_token_file(file_system, {}))) {
-    return make_error(EEXIST,
-                      "/{} exists, but is no token table, which is a file of root with mode {:o}; "
-                      "remove it",
-                      kTokenFileName, kTokenFileMode);
-  }
-  return result.map([](InodeNumber) {});
+// Succeeds if another call has created it. FileSystem::publish_file() would make the file immutable
+// if the root of the pool is a cache tree.
+Result<void> create_token_file(FileSystem& file_system) {
+  const Result<File> file = file_system.open_at({}, kRootInode, kTokenFileName,
+                                                O_WRONLY | O_CREAT | O_EXCL, kTokenFileMode);
+  if (!file && file.error().code != EEXIST) return tl::make_unexpected(file.error());
+  if (TRY(find_token_file(file_system, {}))) return {};
+  return make_error(EEXIST,
+                    "/{} exists, but is no token table, which is a file of root with mode {:o}; "
+                    "restore its owner and mode, or remove it",
+                    kTokenFileName, kTokenFileMode);
 }
 
 // The append commits only if the file still has the size that `format_change` has seen.
@@ -54,10 +52,12 @@ Result<void> append_change(FileSystem& file_system, const auto& format_change) {
     const std::string text = TRY(format_change(table));
     if (text.size() > kMaxAtomicWriteSize)
       return make_error(E2BIG, "a token's trees exceed {} bytes", kMaxAtomicWriteSize);
-    const auto bytes = std::as_bytes(std::span(text));
-    Result<void> result = file ? file->append({}, bytes, size).map([](size_t) {})
-                               : create_token_file(file_system, bytes);
-    if (!has_error_kind(result, ErrorKind::kPreconditionFailed)) return result;
+    if (!file) {
+      TRY(create_token_file(file_system));
+      continue;
+    }
+    const Result<size_t> result = file->append({}, std::as_bytes(std::span(text)), size);
+    if (!has_error_kind(result, ErrorKind::kPreconditionFailed)) return result.map([](size_t) {});
   }
 }
 
@@ -72,6 +72,13 @@ Result<TokenFileVersion> load_token_file_version(FileSystem& file_system,
 
 Result<TokenTable> load_token_table(FileSystem& file_system, const std::stop_token& stop_token) {
   return TRY(read_token_file(file_system, {.stop_token = stop_token}, O_RDONLY)).table;
+}
+
+Result<std::string> find_token_name(FileSystem& file_system, uint32_t token_id,
+                                    const std::stop_token& stop_token) {
+  const TokenTable table = TRY(load_token_table(file_system, stop_token));
+  const auto token = table.get_tokens().find(token_id);
+  return token == table.get_tokens().end() ? "" : token->second.name;
 }
 
 Result<std::string> create_token(FileSystem& file_system, AccessToken token) {

@@ -21,6 +21,10 @@ Result<TokenFileVersion> load_token_file_version(FileSystem& file_system,
 Result<TokenTable> load_token_table(FileSystem& file_system,
                                     const std::stop_token& stop_token = {});
 
+// Returns the name for an Origin::uid that has_token(), or "" if the table lacks it.
+Result<std::string> find_token_name(FileSystem& file_system, uint32_t token_id,
+                                    const std::stop_token& stop_token = {});
+
 // Returns the secret of the new token. Ignores `token.hash` and `token.creation_time`.
 Result<std::string> create_token(FileSystem& file_system, AccessToken token);
 // Succeeds for a token that is revoked already.

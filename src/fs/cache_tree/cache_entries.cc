@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/timestamp.h"
+#include "common/token_file_attributes.h"
 
 namespace poolfs {
 namespace {
@@ -160,6 +161,9 @@ CacheEntryKind classify_cache_entry(const FileLocation& location) {
   using enum CacheEntryKind;
   if (S_ISLNK(location.file_mode) && location.is_directory_independent) return kWriteOnce;
   if (!S_ISREG(location.file_mode)) return kNone;
+  // The root of the pool can be an independent directory.
+  if (location.file_name == kTokenFileName && (location.file_mode & ALLPERMS) == kTokenFileMode)
+    return kNone;
   // Test for kRewritable first. Go rewrites its entries in place, so they must not become
   // kWriteOnce, and thus immutable, even if `is_directory_independent`.
   const bool is_declared = location.is_directory_independent || location.is_published;

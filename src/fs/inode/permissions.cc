@@ -3,6 +3,7 @@
 #include <linux/capability.h>
 
 #include "common/sticky_directory.h"
+#include "common/token_file_attributes.h"
 
 namespace poolfs {
 namespace {
@@ -67,6 +68,11 @@ Result<void> check_may_remove(const Caller& caller, const Inode& directory, cons
   TRY(check_permission(caller, directory, W_OK | X_OK));
   if ((directory.record.mode & S_ISVTX) != 0 && !is_owner_or_superuser(caller, directory) &&
       caller.uid != inode.record.uid && !has_capability(caller, inode, CAP_FOWNER)) {
+    return make_error(EPERM);
+  }
+  // Otherwise whoever may write to the root directory could bring back an older token table.
+  if (directory.record.number == kRootInode && !is_superuser(caller) &&
+      has_token_file_attributes(inode.record.mode, inode.record.uid)) {
     return make_error(EPERM);
   }
   if (inode.is_traversed) return make_error(EBUSY);
