@@ -109,6 +109,15 @@ void add_pool_arguments(CLI::App& command, PoolArguments& arguments) {
   add_token_option(command, arguments.options);
 }
 
+void add_pool_option(CLI::App& command, PoolArguments& arguments) {
+  CLI::Option* pool =
+      command
+          .add_option("--pool", arguments.location,
+                      "Join this pool file, DAX device or tcp:// URL in place of using a mount")
+          ->type_name("POOL");
+  add_token_option(command, arguments.options)->needs(pool);
+}
+
 void add_reconnect_timeout_option(CLI::App& command, PoolOptions& options) {
   add_parsed_option(command, "--reconnect-timeout", options.reconnect_timeout,
                     parse_reconnect_timeout,

@@ -72,6 +72,8 @@ struct PoolArguments {
 CLI::Option* add_token_option(CLI::App& command, PoolOptions& options);
 // Adds the positional POOL and --token-file.
 void add_pool_arguments(CLI::App& command, PoolArguments& arguments);
+// Adds --pool, which replaces a mount, and --token-file.
+void add_pool_option(CLI::App& command, PoolArguments& arguments);
 void add_reconnect_timeout_option(CLI::App& command, PoolOptions& options);
 
 inline constexpr std::chrono::seconds kCommandReconnectTimeout{10};

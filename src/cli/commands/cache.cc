@@ -147,12 +147,7 @@ void define_cache(CLI::App& program) {
                   "A directory on a poolfs mount, or with --pool a path from the root of the pool. "
                   "It is created if it is missing")
       ->required();
-  CLI::Option* pool =
-      create
-          .add_option("--pool", arguments->pool.location,
-                      "Join this pool file, DAX device or tcp:// URL in place of using a mount")
-          ->type_name("POOL");
-  add_token_option(create, arguments->pool.options)->needs(pool);
+  add_pool_option(create, arguments->pool);
   const auto store_max_size = [arguments](const std::string& text) {
     const Result<void> result = parse_max_size(text, *arguments);
     if (!result) throw CLI::ValidationError("--max-size", describe_error(result.error()));

@@ -4,11 +4,13 @@
 #include <charconv>
 #include <thread>
 
-#include "cli/command.h"
+#include "cli/directory_source.h"
 #include "cli/progress_line.h"
 #include "cli/report_output.h"
 #include "common/os/descriptor_limit.h"
+#include "common/thread/interruptible_sleep.h"
 #include "common/units.h"
+#include "frontend/access/token_table.h"
 #include "tools/prune/pruner.h"
 
 namespace poolfs {
@@ -21,6 +23,8 @@ constexpr std::chrono::seconds kWatchLogInterval{60};
 
 struct PruneArguments {
   prune::PruneOptions options{.directory = {}, .thread_count = 8};
+  PoolArguments pool;  // Without a location, the directory is on a mount.
+  std::optional<std::string> token_name;
   uint64_t max_size = 0;
   std::chrono::milliseconds max_age{};
   bool is_watching = false;
@@ -65,16 +69,19 @@ class PruneCommand {
   }
 
   // Logs the first eviction or warning at once, and then at most one of each per interval.
-  Result<int> watch_directory() {
+  Result<int> watch_directory(const std::stop_token& stop_token) {
     PruneReport total;
     std::chrono::steady_clock::time_point next_summary_time;
     std::chrono::steady_clock::time_point next_warning_time;
     bool has_logged_other_files = false;
-    for (;; std::this_thread::sleep_for(arguments_.interval)) {
+    for (;; sleep_unless_stopped(arguments_.interval, stop_token)) {
       Result<PruneReport> result = run_pass();
-      // A mount gives EIO while its memory server is unreachable, and recovers by itself.
+      if (stop_token.stop_requested()) return kExitSuccess;
+      // A host gives EIO while its memory server is unreachable, and recovers by itself.
       if (!result && result.error().code == EIO) {
-        result = PruneReport{.unmet_target = "the mount gives I/O errors; retrying"};
+        const char* source = arguments_.pool.location.empty() ? "mount" : "pool";
+        result =
+            PruneReport{.unmet_target = fmt::format("the {} gives I/O errors; retrying", source)};
       }
       const PruneReport report = TRY(std::move(result));
       total.removed_count += report.removed_count;
@@ -166,7 +173,41 @@ class PruneCommand {
   prune::Pruner pruner_;
 };
 
-void add_origin_options(CLI::App& command, prune::OriginFilter& filter) {
+// A misspelled name would match no entry, and so look like a success.
+Result<void> check_token_exists(const DirectorySource& source, const PruneArguments& arguments) {
+  const std::string& name = *arguments.token_name;
+  const auto stored_name =
+      source.open_directory(arguments.options.directory).and_then([&](auto root) {
+        return root->find_token_name(compute_token_id(name));
+      });
+  if (!stored_name)
+    return add_error_context(arguments.options.directory.native(), stored_name.error());
+  if (!name.empty() && *stored_name == name) return {};
+  return make_error(ENOENT, "the pool has no token named {:?}", name);
+}
+
+Result<int> run_prune(PruneArguments arguments) {
+  prune::PruneOptions& options = arguments.options;
+  if (!options.is_dry_run && arguments.pool.location.empty())
+    TRY(check_mount_writable(options.directory));
+  // Each of the --jobs threads holds a few dozen descriptors in a deep tree.
+  TRY(raise_descriptor_limit());
+  const auto source = TRY(DirectorySource::open(arguments.pool, options.is_dry_run));
+  options.open_directory = [&source](const auto& path) { return source->open_directory(path); };
+  if (arguments.token_name) TRY(check_token_exists(*source, arguments));
+  PruneCommand prune(arguments);
+  if (arguments.is_watching) return prune.watch_directory(source->get_stop_token());
+  Result<int> result = prune.prune_once();
+  // The pool may have no other host that would free the removed files.
+  if (FileSystem* file_system = source->get_file_system(); file_system && !options.is_dry_run) {
+    const Result<void> reclaim_result = file_system->reclaim_space(ReclaimScope::kOrphans);
+    if (result) TRY(reclaim_result);
+  }
+  return result;
+}
+
+void add_origin_options(CLI::App& command, PruneArguments& arguments) {
+  prune::OriginFilter& filter = arguments.options.origin_filter;
   const auto add_option = [&command](const char* name, const char* type_name, auto& field,
                                      auto* parse, const char* description) {
     const auto store_value = [name, &field, parse](const std::string& text) {
@@ -180,6 +221,15 @@ void add_origin_options(CLI::App& command, prune::OriginFilter& filter) {
              "In place of a target: remove the entries that this host created, even if in use");
   add_option("--created-by", "USER", filter.uid, prune::parse_user_id,
              "The same for a user name or ID. An entry must match all --created options");
+  const auto store_token = [&arguments](const std::string& name) {
+    arguments.token_name = name;
+    arguments.options.origin_filter.uid = compute_token_id(name);
+  };
+  command
+      .add_option_function<std::string>("--created-by-token", store_token,
+                                        "The same for the entries that were stored with this token")
+      ->type_name("NAME")
+      ->excludes("--created-by");
   add_option("--created-since", "TIME", filter.start_time, prune::parse_birth_time,
              "The same for entries from this time on, such as 2027-01-08T21:30:00Z");
   add_option("--created-before", "TIME", filter.end_time, prune::parse_birth_time,
@@ -189,11 +239,16 @@ void add_origin_options(CLI::App& command, prune::OriginFilter& filter) {
 void define_prune(CLI::App& program) {
   auto arguments = std::make_shared<PruneArguments>();
   prune::PruneOptions& options = arguments->options;
-  CLI::App& command = add_command(
-      program, "prune", "Evict the least recently used cache entries below a directory of a mount",
-      "poolfs prune /mnt/pool/cache --max-size 300G --max-age 7d --dry-run\n"
-      "poolfs prune /mnt/pool/cache --min-free 10% --watch");
-  command.add_option("DIR", options.directory, "Directory on a poolfs mount")->required();
+  CLI::App& command =
+      add_command(program, "prune", "Evict the least recently used cache entries below a directory",
+                  "poolfs prune /mnt/pool/cache --max-size 300G --max-age 7d --dry-run\n"
+                  "poolfs prune /mnt/pool/cache --min-free 10% --watch\n"
+                  "poolfs prune --pool tcp://server:7468 /cache --created-by-token web-ci");
+  command
+      .add_option("DIR", options.directory,
+                  "Directory on a poolfs mount, or with --pool a path from the root of the pool")
+      ->required();
+  add_pool_option(command, arguments->pool);
   const CLI::Option* max_size =
       add_size_option(command, "--max-size", arguments->max_size,
                       "Evict until the files below DIR take at most this much space")
@@ -209,7 +264,7 @@ void define_prune(CLI::App& program) {
   const CLI::Option* max_age = add_duration_option(command, "--max-age", arguments->max_age,
                                                    "Evict files unused for this long, such as 7d")
                                    ->check(check_target_unit);
-  add_origin_options(command, options.origin_filter);
+  add_origin_options(command, *arguments);
   CLI::Option* dry_run = command.add_flag("--dry-run", options.is_dry_run,
                                           "Print what would be removed, and remove nothing");
   CLI::Option* watch =
@@ -236,11 +291,7 @@ void define_prune(CLI::App& program) {
     }
     if (*max_size) arguments->options.max_size = arguments->max_size;
     if (*max_age) arguments->options.max_age = arguments->max_age;
-    if (!arguments->options.is_dry_run) TRY(check_mount_writable(arguments->options.directory));
-    // Each of the --jobs threads holds a few dozen descriptors in a deep tree.
-    TRY(raise_descriptor_limit());
-    PruneCommand prune(*arguments);
-    return arguments->is_watching ? prune.watch_directory() : prune.prune_once();
+    return run_prune(*arguments);
   });
 }
 

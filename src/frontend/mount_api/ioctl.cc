@@ -14,6 +14,12 @@ Result<ControlArguments> make_arguments(std::string_view name) {
   return arguments;
 }
 
+Result<std::string> find_creator_name(int directory_fd, unsigned request, uint32_t id) {
+  CreatorNameArguments arguments{id};
+  if (::ioctl(directory_fd, request, &arguments) != 0) return make_error(errno);
+  return arguments.name.data();
+}
+
 }  // namespace
 
 Result<SpaceUsage> get_space_usage(int directory_fd) {
@@ -41,9 +47,11 @@ Result<InodeVersionPage> list_inode_versions(int directory_fd, const InodeQuery&
 }
 
 Result<std::string> find_host_name(int directory_fd, uint32_t host_id) {
-  HostNameArguments arguments{host_id};
-  if (::ioctl(directory_fd, kHostNameIoctl, &arguments) != 0) return make_error(errno);
-  return arguments.name.data();
+  return find_creator_name(directory_fd, kHostNameIoctl, host_id);
+}
+
+Result<std::string> find_token_name(int directory_fd, uint32_t token_id) {
+  return find_creator_name(directory_fd, kTokenNameIoctl, token_id);
 }
 
 Result<void> DirectoryControl::pin_directory() { return send_request(kPinIoctl, {}); }

@@ -78,8 +78,8 @@ struct DaemonInfo {
   uint64_t pool_id = 0;
 };
 
-union HostNameArguments {
-  uint32_t host_id = 0;
+union CreatorNameArguments {
+  uint32_t id = 0;                            // Of a host or of a token.
   std::array<char, kMaxNameLength + 1> name;  // The reply, NUL-terminated.
 };
 
@@ -90,7 +90,8 @@ inline constexpr const char* kWriteTokenAttribute = "system.poolfs.write_token";
 inline constexpr unsigned kIoctlType = 0xB9;
 inline constexpr unsigned kSpaceUsageIoctl = _IOR(kIoctlType, 3, SpaceUsage);
 inline constexpr unsigned kEntryStateIoctl = _IOWR(kIoctlType, 16, EntryStateArguments);
-inline constexpr unsigned kHostNameIoctl = _IOWR(kIoctlType, 40, HostNameArguments);
+inline constexpr unsigned kHostNameIoctl = _IOWR(kIoctlType, 40, CreatorNameArguments);
+inline constexpr unsigned kTokenNameIoctl = _IOWR(kIoctlType, 39, CreatorNameArguments);
 inline constexpr unsigned kDirectoryPositionIoctl = _IOR(kIoctlType, 42, DirectoryPosition);
 inline constexpr unsigned kInodeVersionsIoctl = _IOWR(kIoctlType, 44, InodeVersionArguments);
 // Only for root. Fails with EALREADY while the process of an earlier call exists.
@@ -114,6 +115,9 @@ Result<DirectoryPosition> get_directory_position(int directory_fd);
 Result<InodeVersionPage> list_inode_versions(int directory_fd, const InodeQuery& query);
 // FileSystem::find_host_name().
 Result<std::string> find_host_name(int directory_fd, uint32_t host_id);
+// Any user may ask for the name of an Origin's token. The result is "" if the pool does not know
+// it.
+Result<std::string> find_token_name(int directory_fd, uint32_t token_id);
 
 // Sends requests that change the pool. Each fails with EROFS on a read-only mount.
 class DirectoryControl {

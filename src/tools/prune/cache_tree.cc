@@ -1,10 +1,6 @@
 #include "tools/prune/cache_tree.h"
 
-#include <dirent.h>
-#include <fcntl.h>
-#include <linux/openat2.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <cstring>
 #include <memory>
@@ -12,7 +8,6 @@
 #include <span>
 
 #include "common/timestamp.h"
-#include "frontend/mount_api/mount_points.h"
 #include "fs/cache_tree/cache_entries.h"
 #include "tools/prune/directory_cursor.h"
 #include "tools/prune/empty_directories.h"
@@ -22,27 +17,6 @@ namespace poolfs::prune {
 namespace {
 
 constexpr size_t kFilesPerTask = 512;
-// Removal by another host gives ESTALE as well as ENOENT.
-tl::unexpected<Error> make_lookup_error(int code) {
-  const bool is_gone = code == ESTALE || code == ENOTDIR || code == ELOOP || code == EXDEV;
-  return make_error(is_gone ? ENOENT : code);
-}
-
-// Calls `visit_entry` with each entry but "." and "..".
-Result<void> read_entries(int directory_fd, const std::function<void(const dirent&)>& visit_entry) {
-  FileDescriptor descriptor(fcntl(directory_fd, F_DUPFD_CLOEXEC, 0));
-  const std::unique_ptr<DIR, int (*)(DIR*)> stream(
-      descriptor.is_valid() ? fdopendir(descriptor.get()) : nullptr, closedir);
-  if (!stream) return make_error(errno);
-  descriptor.release();
-  while (true) {
-    errno = 0;
-    const dirent* entry = readdir(stream.get());
-    if (entry == nullptr) return errno == 0 ? Result<void>() : make_lookup_error(errno);
-    const std::string_view name = entry->d_name;
-    if (name != "." && name != "..") visit_entry(*entry);
-  }
-}
 
 void assign_state(CacheFile& file, const fuse::EntryState& state) {
   file.state = {.inode = state.inode,
@@ -98,18 +72,18 @@ void separate_other_files(CacheTree& tree) {
 
 class TreeScanner {
  public:
-  TreeScanner(int root_fd, size_t thread_count, const ScanObserver& observer,
+  TreeScanner(const DirectoryHandle& root, size_t thread_count, const ScanObserver& observer,
               const OriginFilter& filter)
-      : root_fd_(root_fd), thread_count_(thread_count), observer_(observer), filter_(filter) {}
+      : root_(root), thread_count_(thread_count), observer_(observer), filter_(filter) {}
 
   Result<CacheTree> scan_tree() {
-    const DirectoryPosition position = TRY(fuse::get_directory_position(root_fd_));
-    mount_points_ = TRY(find_mount_points(root_fd_));
+    const DirectoryPosition position = TRY(root_.get_directory_position());
+    mount_points_ = TRY(root_.find_mount_points());
     CacheDirectory& root = tree_.directories.emplace_back();
     root.layout_depth = position.tree_depth;
     root.scope = position.scope;
     TraversalQueue queue(root);
-    TRY(run_tasks_with_cursors(root_fd_, thread_count_, thread_count_, [&](size_t, auto& cursor) {
+    TRY(run_tasks_with_cursors(root_, thread_count_, thread_count_, [&](size_t, auto& cursor) {
       return queue.visit_directories([&](CacheDirectory& directory, TraversalQueue::Stack& stack) {
         return skip_local_error(directory, scan_directory(cursor, directory, stack));
       });
@@ -141,10 +115,9 @@ class TreeScanner {
   }
 
   // The cursor opens by name, and that name may refer to another directory by now.
-  void verify_directory(int descriptor, const CacheDirectory& directory) {
+  void verify_directory(const DirectoryHandle& handle, const CacheDirectory& directory) {
     if (filter_.is_empty() || directory.parent == nullptr) return;
-    struct stat status {};
-    if (fstat(descriptor, &status) == 0 && status.st_ino == directory.serial_number) return;
+    if (handle.load_serial_number() == directory.serial_number) return;
     const std::scoped_lock lock(mutex_);
     tree_.has_missing_directory = true;
   }
@@ -152,9 +125,9 @@ class TreeScanner {
   // Leaves the files of a large directory to scan_large_directories().
   Result<void> scan_directory(DirectoryCursor& cursor, CacheDirectory& directory,
                               TraversalQueue::Stack& stack) {
-    const int descriptor = TRY(cursor.open_directory(directory));
-    verify_directory(descriptor, directory);
-    const fuse::EntryState state = TRY(read_entry_state(descriptor, "."));
+    DirectoryHandle& handle = *TRY(cursor.open_directory(directory));
+    verify_directory(handle, directory);
+    const fuse::EntryState state = TRY(read_entry_state(handle, "."));
     directory.inode = state.inode;
     directory.change_time = get_directory_time(state);
     directory.mode = state.mode;
@@ -171,13 +144,14 @@ class TreeScanner {
     }
     directory.is_independent = state.is_independent;
     size_t file_count = 0;
-    TRY(read_entries(descriptor, [&](const dirent& entry) {
+    TRY(handle.read_entries([&](const DirectoryEntry& entry) {
       ++directory.entry_count;
-      if (entry.d_type == DT_DIR) {
+      if (S_ISDIR(entry.type)) {
         stack.push_back(&add_directory(directory, entry));
-        if (is_mount_point(directory, entry)) add_covered_directory(descriptor, entry);
-      } else if (entry.d_ino >= kFirstOverlaySerialNumber && !is_mount_point(directory, entry)) {
-        directory.names.append(entry.d_name).push_back('\0');
+        if (is_mount_point(directory, entry)) add_covered_directory(handle, entry);
+      } else if (entry.serial_number >= kFirstOverlaySerialNumber &&
+                 !is_mount_point(directory, entry)) {
+        directory.names.append(entry.name).push_back('\0');
         ++file_count;
       }
     }));
@@ -192,23 +166,23 @@ class TreeScanner {
     return {};
   }
 
-  bool is_mount_point(const CacheDirectory& parent, const dirent& entry) const {
-    return !mount_points_.empty() && mount_points_.contains(parent.get_path() + entry.d_name);
+  bool is_mount_point(const CacheDirectory& parent, const DirectoryEntry& entry) const {
+    return !mount_points_.empty() && mount_points_.contains(parent.get_path() + entry.name);
   }
 
-  void add_covered_directory(int parent_fd, const dirent& entry) {
-    const Result<fuse::EntryState> state = read_entry_state(parent_fd, entry.d_name);
+  void add_covered_directory(const DirectoryHandle& parent, const DirectoryEntry& entry) {
+    const Result<fuse::EntryState> state = read_entry_state(parent, entry.name);
     const std::scoped_lock lock(mutex_);
     if (state) tree_.covered_directories.insert(state->inode);
   }
 
-  CacheDirectory& add_directory(const CacheDirectory& parent, const dirent& entry) {
+  CacheDirectory& add_directory(const CacheDirectory& parent, const DirectoryEntry& entry) {
     const std::scoped_lock lock(mutex_);
-    tree_.directories.push_back({.name = entry.d_name,
+    tree_.directories.push_back({.name = entry.name,
                                  .index = tree_.directories.size(),
                                  .depth = parent.depth + 1,
                                  .parent = &parent,
-                                 .serial_number = entry.d_ino});
+                                 .serial_number = entry.serial_number});
     return tree_.directories.back();
   }
 
@@ -227,12 +201,12 @@ class TreeScanner {
   // `files` are in one directory. One that is gone, special or filtered out keeps a link count of
   // 0.
   Result<void> read_file_states(DirectoryCursor& cursor, std::span<CacheFile> files) {
-    const int descriptor = TRY(cursor.open_directory(*files[0].directory));
+    DirectoryHandle& handle = *TRY(cursor.open_directory(*files[0].directory));
     // Only a large directory is opened again.
     if (files[0].directory->entry_count > kFilesPerTask)
-      verify_directory(descriptor, *files[0].directory);
+      verify_directory(handle, *files[0].directory);
     for (CacheFile& file : files) {
-      const Result<fuse::EntryState> state = read_entry_state(descriptor, file.name);
+      const Result<fuse::EntryState> state = read_entry_state(handle, file.name);
       if (!state && state.error().code == EIO) {
         observer_.report_failure(file.get_path(), state.error());
       } else if (!state && state.error().code != ENOENT) {
@@ -264,14 +238,14 @@ class TreeScanner {
                            std::min(kFilesPerTask, tree_.files.size() - index));
       }
     }
-    return run_tasks_with_cursors(root_fd_, tasks.size(), thread_count_,
+    return run_tasks_with_cursors(root_, tasks.size(), thread_count_,
                                   [&](size_t index, DirectoryCursor& cursor) {
                                     return skip_local_error(*tasks[index][0].directory,
                                                             read_file_states(cursor, tasks[index]));
                                   });
   }
 
-  int root_fd_;
+  const DirectoryHandle& root_;
   size_t thread_count_;
   const ScanObserver& observer_;
   const OriginFilter& filter_;
@@ -302,23 +276,13 @@ std::unordered_set<InodeNumber> CacheTree::list_directory_inodes() const {
   return inodes;
 }
 
-Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer,
-                                  const OriginFilter& filter) {
-  return TreeScanner(root_fd, thread_count, observer, filter).scan_tree();
+Result<CacheTree> scan_cache_tree(const DirectoryHandle& root, size_t thread_count,
+                                  const ScanObserver& observer, const OriginFilter& filter) {
+  return TreeScanner(root, thread_count, observer, filter).scan_tree();
 }
 
-Result<FileDescriptor> open_directory_at(int parent_fd, const char* path, int flags) {
-  const open_how how = {.flags = static_cast<uint64_t>(flags | O_DIRECTORY | O_CLOEXEC),
-                        .mode = 0,
-                        .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
-  FileDescriptor descriptor(
-      static_cast<int>(syscall(SYS_openat2, parent_fd, path, &how, sizeof how)));
-  if (!descriptor.is_valid()) return make_lookup_error(errno);
-  return descriptor;
-}
-
-Result<fuse::EntryState> read_entry_state(int directory_fd, std::string_view name) {
-  auto state = fuse::get_entry_state(directory_fd, name);
+Result<fuse::EntryState> read_entry_state(const DirectoryHandle& directory, std::string_view name) {
+  auto state = directory.get_entry_state(name);
   if (!state) return make_lookup_error(state.error().code);
   return state;
 }

@@ -10,8 +10,7 @@
 #include <utility>
 #include <vector>
 
-#include "common/os/file_descriptor.h"
-#include "frontend/mount_api/ioctl.h"
+#include "tools/prune/directory_handle.h"
 #include "tools/prune/origin_filter.h"
 
 namespace poolfs::prune {
@@ -97,15 +96,11 @@ struct ScanObserver {
 
 // Leaves out the files that do not match `filter`, those of the base image, other mounts, and what
 // symbolic links point to. A directory that cannot be read is reported and skipped.
-Result<CacheTree> scan_cache_tree(int root_fd, size_t thread_count, const ScanObserver& observer,
-                                  const OriginFilter& filter = {});
-
-// `flags` is O_RDONLY or O_PATH. Fails with ENOENT if the directory is gone, or if `path` has a
-// symbolic link or a mount point.
-Result<FileDescriptor> open_directory_at(int parent_fd, const char* path, int flags);
+Result<CacheTree> scan_cache_tree(const DirectoryHandle& root, size_t thread_count,
+                                  const ScanObserver& observer, const OriginFilter& filter = {});
 
 // Fails with ENOENT if `name` is gone.
-Result<fuse::EntryState> read_entry_state(int directory_fd, std::string_view name);
+Result<fuse::EntryState> read_entry_state(const DirectoryHandle& directory, std::string_view name);
 
 // The time of the latest change of a directory, which `touch` can lower but not raise.
 Timestamp get_directory_time(const fuse::EntryState& state);

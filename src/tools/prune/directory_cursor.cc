@@ -12,13 +12,12 @@ constexpr size_t kAncestorSpacingFactor = 8;
 
 }  // namespace
 
-Result<int> DirectoryCursor::open_directory(const CacheDirectory& directory) {
-  if (current_.directory == &directory) return current_.descriptor.get();
+Result<DirectoryHandle*> DirectoryCursor::open_directory(const CacheDirectory& directory) {
+  if (current_.directory == &directory) return current_.handle.get();
   const OpenDirectory previous = std::exchange(current_, {});
   if (directory.depth > 1 && directory.parent == previous.directory &&
       (ancestors_.empty() || ancestors_.back().directory != directory.parent)) {
-    push_ancestor(
-        {directory.parent, TRY(open_directory_at(previous.descriptor.get(), ".", O_PATH))});
+    push_ancestor({directory.parent, TRY(previous.handle->open_directory(".", O_PATH))});
   }
 
   // Collects the directories between `directory` and its closest open ancestor.
@@ -36,16 +35,16 @@ Result<int> DirectoryCursor::open_directory(const CacheDirectory& directory) {
     push_ancestor({ancestor, TRY(open_from_last_ancestor(*ancestor, O_PATH))});
   }
   current_ = {&directory, TRY(open_from_last_ancestor(directory, O_RDONLY))};
-  return current_.descriptor.get();
+  return current_.handle.get();
 }
 
 // The last ancestor, or else the root, is `directory` itself or its parent.
-Result<FileDescriptor> DirectoryCursor::open_from_last_ancestor(const CacheDirectory& directory,
-                                                                int flags) const {
+Result<std::unique_ptr<DirectoryHandle>> DirectoryCursor::open_from_last_ancestor(
+    const CacheDirectory& directory, int flags) const {
   const bool is_open =
       ancestors_.empty() ? directory.depth == 0 : ancestors_.back().directory == &directory;
-  return open_directory_at(ancestors_.empty() ? root_fd_ : ancestors_.back().descriptor.get(),
-                           is_open ? "." : directory.name.c_str(), flags);
+  const DirectoryHandle& start = ancestors_.empty() ? root_ : *ancestors_.back().handle;
+  return start.open_directory(is_open ? "." : directory.name, flags);
 }
 
 // Climbing back through D levels then reopens O(D log D) directories.

@@ -9,7 +9,6 @@
 #include <map>
 
 #include "common/timestamp.h"
-#include "frontend/mount_api/ioctl.h"
 #include "tools/prune/directory_cursor.h"
 
 namespace poolfs::prune {
@@ -67,17 +66,17 @@ bool can_be_recreated(const CacheDirectory& directory, MembershipCache& membersh
 Result<bool> remove_directory(DirectoryCursor& cursor, const CacheDirectory& directory,
                               bool is_emptied) {
   auto result = [&]() -> Result<bool> {
-    const int parent_fd = TRY(cursor.open_directory(*directory.parent));
+    DirectoryHandle& parent = *TRY(cursor.open_directory(*directory.parent));
     const std::string& name = directory.name;
-    const fuse::EntryState state = TRY(fuse::get_entry_state(parent_fd, name));
+    const fuse::EntryState state = TRY(parent.get_entry_state(name));
     if (state.inode != directory.inode ||
         (!is_emptied && get_directory_time(state) != directory.change_time)) {
       return false;
     }
-    TRY(open_directory_at(parent_fd, name.c_str(), O_PATH));  // Refuses a mount point.
+    TRY(parent.open_directory(name, O_PATH));  // Refuses a mount point.
     // Unlike rmdir(2), this fails if the name has another inode by now, or has left the scope.
-    TRY(fuse::DirectoryControl(parent_fd).unlink_cache_entry(
-        name, {.inode = directory.inode}, directory.scope, /*ignores_use=*/true));
+    TRY(parent.unlink_cache_entry(name, {.inode = directory.inode}, directory.scope,
+                                  /*ignores_use=*/true));
     return true;
   }();
   if (result) return result;
@@ -142,8 +141,8 @@ Timestamp EmptyDirectories::find_latest_change_time() const {
   return time;
 }
 
-Result<uint64_t> EmptyDirectories::remove_directories(int root_fd, Timestamp cutoff_time,
-                                                      size_t thread_count) {
+Result<uint64_t> EmptyDirectories::remove_directories(const DirectoryHandle& root,
+                                                      Timestamp cutoff_time, size_t thread_count) {
   const auto must_wait = [&](const CacheDirectory* directory) {
     const auto last_use_time = states_[directory->index].last_use_time;
     return directory->is_independent && directory->change_time > cutoff_time &&
@@ -172,7 +171,7 @@ Result<uint64_t> EmptyDirectories::remove_directories(int root_fd, Timestamp cut
       }
     }
   };
-  TRY(run_tasks_with_cursors(root_fd, directories.size(), thread_count, remove_upwards));
+  TRY(run_tasks_with_cursors(root, directories.size(), thread_count, remove_upwards));
   return removed_count;
 }
 

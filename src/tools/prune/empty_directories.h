@@ -32,7 +32,8 @@ class EmptyDirectories {
 
   // Removes the emptied directories, those unchanged since `cutoff_time`, and the ancestors that
   // this leaves empty. Returns their number.
-  Result<uint64_t> remove_directories(int root_fd, Timestamp cutoff_time, size_t thread_count);
+  Result<uint64_t> remove_directories(const DirectoryHandle& root, Timestamp cutoff_time,
+                                      size_t thread_count);
 
  private:
   struct State {

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "common/bits.h"
-#include "frontend/mount_api/ioctl.h"
 #include "tools/prune/directory_cursor.h"
 
 namespace poolfs::prune {
@@ -14,20 +13,16 @@ constexpr size_t kVictimsPerTask = 256;
 // remote host publishes it with its next heartbeat. The delay doubles with each retry.
 constexpr std::chrono::milliseconds kCloseDelay{100};
 
-// Keeps the write token of the previous name's directory.
 class NameRemover {
  public:
   explicit NameRemover(DirectoryCursor& cursor) : cursor_(cursor) {}
 
   Result<void> remove_name(const CacheFile& file) {
-    const CacheDirectory* previous_directory = std::exchange(directory_, nullptr);
-    const int descriptor = TRY(cursor_.open_directory(*file.directory));
-    directory_ = file.directory;
-    if (directory_ != previous_directory) control_ = fuse::DirectoryControl(descriptor);
+    DirectoryHandle& directory = *TRY(cursor_.open_directory(*file.directory));
     UnlinkCondition condition = file.state;
     const auto unlink_entry = [&] {
-      return control_.unlink_cache_entry(file.name, condition, file.directory->scope,
-                                         file.ignores_use);
+      return directory.unlink_cache_entry(file.name, condition, file.directory->scope,
+                                          file.ignores_use);
     };
     if (file.link_count == 1 || file.ignores_use) return unlink_entry();
     // Removing one hard link sets the change time of the others, and another pruner may do that at
@@ -35,7 +30,7 @@ class NameRemover {
     Result<void> result = make_error(ECANCELED);
     for (uint32_t count = 0; count < file.link_count && !result && result.error().code == ECANCELED;
          ++count) {
-      const Timestamp change_time = TRY(read_entry_state(descriptor, file.name)).change_time;
+      const Timestamp change_time = TRY(read_entry_state(directory, file.name)).change_time;
       if (std::exchange(condition.change_time, change_time) == change_time && count > 0) break;
       result = unlink_entry();
     }
@@ -43,9 +38,10 @@ class NameRemover {
   }
 
   bool is_unused(const CacheFile& file) {
-    const auto state = cursor_.open_directory(*file.directory).and_then([&](int descriptor) {
-      return read_entry_state(descriptor, file.name);
-    });
+    const auto state =
+        cursor_.open_directory(*file.directory).and_then([&](const DirectoryHandle* directory) {
+          return read_entry_state(*directory, file.name);
+        });
     return state && state->inode == file.state.inode &&
            state->access_time == file.state.access_time &&
            state->last_use_time == file.state.max_last_use_time;
@@ -53,8 +49,6 @@ class NameRemover {
 
  private:
   DirectoryCursor& cursor_;
-  const CacheDirectory* directory_ = nullptr;
-  fuse::DirectoryControl control_{-1};
 };
 
 Result<EvictionOutcome> evict_inode(NameRemover& remover, std::span<const CacheFile> names) {
@@ -75,7 +69,8 @@ Result<EvictionOutcome> evict_inode(NameRemover& remover, std::span<const CacheF
   return outcome;
 }
 
-Result<void> try_victims(int root_fd, std::span<Victim> victims, size_t thread_count,
+Result<void> try_victims(const DirectoryHandle& root, std::span<Victim> victims,
+                         size_t thread_count,
                          const std::function<void(const Victim&)>& report_victim) {
   const size_t task_count = divide_up(victims.size(), kVictimsPerTask);
   const auto run_task = [&](size_t task_index, DirectoryCursor& cursor) -> Result<void> {
@@ -86,7 +81,7 @@ Result<void> try_victims(int root_fd, std::span<Victim> victims, size_t thread_c
       Result<EvictionOutcome> outcome = evict_inode(remover, victim.names);
       // Unlike damage, an outage fails the root too, or has ended.
       if (!outcome && outcome.error().code == EIO) {
-        TRY(fuse::get_entry_state(root_fd, "."));
+        TRY(root.get_entry_state("."));
         outcome = evict_inode(remover, victim.names);
       }
       if (!outcome && !is_local_error(outcome.error())) return tl::make_unexpected(outcome.error());
@@ -96,13 +91,13 @@ Result<void> try_victims(int root_fd, std::span<Victim> victims, size_t thread_c
     }
     return {};
   };
-  return run_tasks_with_cursors(root_fd, task_count, thread_count, run_task);
+  return run_tasks_with_cursors(root, task_count, thread_count, run_task);
 }
 
 }  // namespace
 
-Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thread_count,
-                           int retry_count,
+Result<void> evict_victims(const DirectoryHandle& root, std::vector<Victim> victims,
+                           size_t thread_count, int retry_count,
                            const std::function<void(const Victim&)>& report_victim) {
   // Opening a directory costs more requests than a removal.
   std::ranges::stable_sort(
@@ -111,13 +106,13 @@ Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thre
     return victim.outcome != EvictionOutcome::kOpen;
   };
   for (auto delay = kCloseDelay; retry_count > 0; --retry_count, delay *= 2) {
-    TRY(try_victims(root_fd, victims, thread_count, [&](const Victim& victim) {
+    TRY(try_victims(root, victims, thread_count, [&](const Victim& victim) {
       if (is_finished(victim)) report_victim(victim);
     }));
     std::erase_if(victims, is_finished);
     if (!victims.empty()) std::this_thread::sleep_for(delay);
   }
-  return try_victims(root_fd, victims, thread_count, report_victim);
+  return try_victims(root, victims, thread_count, report_victim);
 }
 
 }  // namespace poolfs::prune

@@ -27,8 +27,8 @@ struct Victim {
 // Tries to remove each victim, in any order, and passes it with its outcome to `report_victim`,
 // from any thread. Stops at an error that is not local to one file. A victim that is open is tried
 // again `retry_count` times, after a delay.
-Result<void> evict_victims(int root_fd, std::vector<Victim> victims, size_t thread_count,
-                           int retry_count,
+Result<void> evict_victims(const DirectoryHandle& root, std::vector<Victim> victims,
+                           size_t thread_count, int retry_count,
                            const std::function<void(const Victim&)>& report_victim);
 
 }  // namespace poolfs::prune

@@ -9,8 +9,9 @@
 namespace poolfs::prune {
 namespace {
 
-Result<void> append_versions(int root_fd, InodeQuery query, std::vector<InodeVersion>& versions) {
-  const Result<InodeVersionPage> page = fuse::list_inode_versions(root_fd, query);
+Result<void> append_versions(const DirectoryHandle& root, InodeQuery query,
+                             std::vector<InodeVersion>& versions) {
+  const Result<InodeVersionPage> page = root.list_inode_versions(query);
   if (page) {
     std::ranges::copy(std::span(page->versions).first(page->count), std::back_inserter(versions));
     return {};
@@ -18,17 +19,18 @@ Result<void> append_versions(int root_fd, InodeQuery query, std::vector<InodeVer
   if (page.error().code != EOVERFLOW || query.bucket_count == 1)
     return tl::make_unexpected(page.error());
   query.bucket_count /= 2;
-  TRY(append_versions(root_fd, query, versions));
+  TRY(append_versions(root, query, versions));
   query.first_bucket += query.bucket_count;
-  return append_versions(root_fd, query, versions);
+  return append_versions(root, query, versions);
 }
 
 }  // namespace
 
-Result<InodeVersions> scan_inode_table(int root_fd, const InodeQuery& query, size_t thread_count) {
+Result<InodeVersions> scan_inode_table(const DirectoryHandle& root, const InodeQuery& query,
+                                       size_t thread_count) {
   constexpr uint64_t kBucketsPerTask = InodeVersionPage::kMaxBucketCount;
   static_assert(std::has_single_bit(kBucketsPerTask));
-  const uint64_t bucket_count = TRY(fuse::list_inode_versions(root_fd, query)).table_bucket_count;
+  const uint64_t bucket_count = TRY(root.list_inode_versions(query)).table_bucket_count;
   std::mutex mutex;
   InodeVersions versions;
   const auto scan_buckets = [&](size_t index) -> Result<void> {
@@ -36,7 +38,7 @@ Result<InodeVersions> scan_inode_table(int root_fd, const InodeQuery& query, siz
     task_query.first_bucket = index * kBucketsPerTask;
     task_query.bucket_count = kBucketsPerTask;
     std::vector<InodeVersion> additions;
-    TRY(append_versions(root_fd, task_query, additions));
+    TRY(append_versions(root, task_query, additions));
     const std::scoped_lock lock(mutex);
     for (const InodeVersion& version : additions) versions[version.inode] = version;
     return {};
@@ -45,8 +47,8 @@ Result<InodeVersions> scan_inode_table(int root_fd, const InodeQuery& query, siz
   return versions;
 }
 
-Result<uint64_t> load_move_count(int root_fd) {
-  return TRY(fuse::list_inode_versions(root_fd, {})).directory_move_count;
+Result<uint64_t> load_move_count(const DirectoryHandle& root) {
+  return TRY(root.list_inode_versions({})).directory_move_count;
 }
 
 bool lacks_directory(const CacheTree& tree, const InodeVersions& earlier_versions,

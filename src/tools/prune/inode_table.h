@@ -10,9 +10,10 @@ namespace poolfs::prune {
 using InodeVersions = std::unordered_map<InodeNumber, InodeVersion>;
 
 // Returns what FileSystem::list_inode_versions() selects for `query` in all buckets.
-Result<InodeVersions> scan_inode_table(int root_fd, const InodeQuery& query, size_t thread_count);
+Result<InodeVersions> scan_inode_table(const DirectoryHandle& root, const InodeQuery& query,
+                                       size_t thread_count);
 // Of all directories of the pool.
-Result<uint64_t> load_move_count(int root_fd);
+Result<uint64_t> load_move_count(const DirectoryHandle& root);
 
 // True if `tree` lacks files of a directory that is in `earlier_versions`, and that is below the
 // root of `tree` in `versions`, and not hidden by a mount.

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "common/units.h"
-#include "frontend/mount_api/ioctl.h"
 #include "tools/prune/unverified_files.h"
 
 namespace poolfs::prune {
@@ -27,20 +26,8 @@ constexpr std::chrono::milliseconds kMaxEmptyDirectoryAge = std::chrono::hours(1
 constexpr std::chrono::milliseconds kMinEmptyDirectoryAge = std::chrono::seconds(1);
 constexpr size_t kMinExcessDirectoryCount = 32;
 
-Result<Timestamp> get_pool_time(int directory_fd) {
-  return TRY(fuse::get_entry_state(directory_fd, ".")).pool_time;
-}
-
-Result<FileDescriptor> open_root(const std::filesystem::path& path) {
-  FileDescriptor root(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!root.is_valid()) return make_error(errno);
-  const Result<Timestamp> time = get_pool_time(root.get());
-  if (time) return root;
-  const int code = time.error().code;
-  if (code == ENOTTY || code == ENOSYS) {
-    return make_error(code, "not on a poolfs mount of this version");
-  }
-  return make_error(code);
+Result<Timestamp> get_pool_time(const DirectoryHandle& directory) {
+  return TRY(directory.get_entry_state(".")).pool_time;
 }
 
 }  // namespace
@@ -50,16 +37,16 @@ Pruner::Pruner(PruneOptions options, PruneObserver observer)
 
 Result<PruneReport> Pruner::run_pass() {
   // Open only during a pass, so that a watching pruner does not keep the mount busy.
-  const FileDescriptor root = TRY(open_root(options_.directory));
-  std::string unmet_target = TRY(scan_and_evict(root.get()));
+  const auto root = TRY(options_.open_directory(options_.directory));
+  std::string unmet_target = TRY(scan_and_evict(*root));
   // Free space is measured, and a watching pruner scans again by itself.
   if (unmet_target.empty() && is_first_pass_ && report_.failure_count == 0 &&
       !options_.is_dry_run && options_.needs_scan()) {
     // A rename into a part that is already listed gives no error, and an origin filter must not
     // miss that entry.
     unmet_target = TRY(options_.origin_filter.is_empty()
-                           ? evict_moved_entries(root.get(), scan_.tree.has_missing_name)
-                           : evict_unverified_entries(root.get()));
+                           ? evict_moved_entries(*root, scan_.tree.has_missing_name)
+                           : evict_unverified_entries(*root));
   }
   is_first_pass_ = false;
   const std::lock_guard lock(mutex_);
@@ -70,7 +57,7 @@ Result<PruneReport> Pruner::run_pass() {
 
 // Files that an old scan lacks are newer than those it has, so its order is still right. But only
 // a scan that started in this pass can show that nothing is left.
-Result<std::string> Pruner::scan_and_evict(int root_fd, bool has_new_scan) {
+Result<std::string> Pruner::scan_and_evict(const DirectoryHandle& root, bool has_new_scan) {
   const bool is_scan_allowed = Clock::now() >= scan_.next_scan_time;
   const bool was_exhausted = std::exchange(is_exhausted_, false);
   bool should_scan = background_scan_.valid() ? background_scan_.wait_for(Clock::duration(0)) ==
@@ -82,7 +69,7 @@ Result<std::string> Pruner::scan_and_evict(int root_fd, bool has_new_scan) {
       scan_count += background_scan_.valid() ? 0 : 1;
       TRY(replace_scan());
     }
-    const std::string target = TRY(evict_to_targets(root_fd));
+    const std::string target = TRY(evict_to_targets(root));
     if (target.empty()) return "";
     if (scan_count == 0) {
       is_exhausted_ = was_exhausted && !is_scan_allowed;
@@ -101,22 +88,23 @@ Result<std::string> Pruner::scan_and_evict(int root_fd, bool has_new_scan) {
   }
 }
 
-Result<std::string> Pruner::evict_moved_entries(int root_fd, bool may_lack_entries) {
+Result<std::string> Pruner::evict_moved_entries(const DirectoryHandle& root,
+                                                bool may_lack_entries) {
   std::optional<InodeVersions> first_versions;
   for (int scan_count = 1; report_.failure_count == 0; ++scan_count) {
     // `may_lack_entries` counts only once, since other programs may remove names during every scan.
-    const bool is_incomplete = std::exchange(may_lack_entries, false) ||
-                               TRY(has_missed_directory(root_fd, first_versions));
+    const bool is_incomplete =
+        std::exchange(may_lack_entries, false) || TRY(has_missed_directory(root, first_versions));
     if (!is_incomplete && missed_inodes_.empty()) break;
     const std::unordered_set<InodeNumber> inodes = std::exchange(missed_inodes_, {});
     TRY(replace_scan());
     const auto is_missed = [&](const CacheFile& file) { return inodes.contains(file.state.inode); };
     if (!is_incomplete && std::ranges::none_of(remaining_files_, is_missed) &&
-        !TRY(has_missed_directory(root_fd, first_versions))) {
+        !TRY(has_missed_directory(root, first_versions))) {
       break;
     }
     if (scan_count == kMaxVerificationCount) return "entries are moved during every scan";
-    std::string target = TRY(scan_and_evict(root_fd, /*has_new_scan=*/true));
+    std::string target = TRY(scan_and_evict(root, /*has_new_scan=*/true));
     if (!target.empty()) return target;
   }
   return "";
@@ -124,31 +112,31 @@ Result<std::string> Pruner::evict_moved_entries(int root_fd, bool may_lack_entri
 
 // A directory that moves from a part that the scan has not listed into one that it has leaves no
 // trace in the scan. Only the table shows it.
-Result<bool> Pruner::has_missed_directory(int root_fd,
+Result<bool> Pruner::has_missed_directory(const DirectoryHandle& root,
                                           std::optional<InodeVersions>& first_versions) const {
   const CacheTree& tree = scan_.tree;
   if (!options_.origin_filter.is_empty() ||
-      TRY(load_move_count(root_fd)) == tree.directories.front().scope.move_count) {
+      TRY(load_move_count(root)) == tree.directories.front().scope.move_count) {
     return false;
   }
   // Its origins match no file.
   const InodeQuery query{.min_origin = {.birth_time = 1}};
-  const InodeVersions versions = TRY(scan_inode_table(root_fd, query, options_.thread_count));
+  const InodeVersions versions = TRY(scan_inode_table(root, query, options_.thread_count));
   // Later directories must not cause further scans.
   if (!first_versions) first_versions = versions;
   return lacks_directory(tree, *first_versions, versions);
 }
 
-Result<std::string> Pruner::evict_unverified_entries(int root_fd) {
-  UnverifiedFiles files(root_fd, options_.origin_filter, options_.thread_count);
+Result<std::string> Pruner::evict_unverified_entries(const DirectoryHandle& root) {
+  UnverifiedFiles files(root, options_.origin_filter, options_.thread_count);
   TRY(files.load_files());
   for (int scan_count = 1;; ++scan_count) {
     TRY(replace_scan());
-    std::string target = TRY(scan_and_evict(root_fd, /*has_new_scan=*/true));
+    std::string target = TRY(scan_and_evict(root, /*has_new_scan=*/true));
     if (!target.empty() || report_.failure_count > 0) return target;
     TRY(files.remove_verified_files(scan_.tree));
     // A user's table scan can omit the files of others, so a failed removal must cause a scan too.
-    if (files.get_count() == 0) return evict_moved_entries(root_fd, /*may_lack_entries=*/false);
+    if (files.get_count() == 0) return evict_moved_entries(root, /*may_lack_entries=*/false);
     if (scan_count < kMaxVerificationCount) continue;
     return fmt::format(
         "{} matching files may remain, since they or directories were changed during "
@@ -158,7 +146,7 @@ Result<std::string> Pruner::evict_unverified_entries(int root_fd) {
 }
 
 Result<void> Pruner::prefetch_scan() {
-  const SpaceUsage usage = TRY(fuse::get_space_usage(TRY(open_root(options_.directory)).get()));
+  const SpaceUsage usage = TRY(TRY(options_.open_directory(options_.directory))->get_space_usage());
   const double fraction = TRY(get_min_free_fraction(usage));
   if (SpaceDeficit(usage, std::min(2 * fraction, 1.0)).find_scarce_resource() == nullptr) {
     is_scan_outdated_ = true;
@@ -180,7 +168,7 @@ Result<Pruner::Scan> Pruner::scan_tree() {
     report_.scanned_count += file_count;
     observer_.report_progress(report_);
   };
-  const FileDescriptor root = TRY(open_root(options_.directory));
+  const auto root = TRY(options_.open_directory(options_.directory));
   std::map<std::string, Error> failures;
   const auto add_failure = [&](const std::string& path, const Error& error) {
     const std::lock_guard lock(mutex_);
@@ -191,8 +179,8 @@ Result<Pruner::Scan> Pruner::scan_tree() {
   for (int scan_count = 1;; ++scan_count) {
     const auto earlier_failures = std::exchange(failures, {});
     tree = {};
-    tree = TRY(scan_cache_tree(root.get(), options_.thread_count,
-                               {report_scanned_files, add_failure}, options_.origin_filter));
+    tree = TRY(scan_cache_tree(*root, options_.thread_count, {report_scanned_files, add_failure},
+                               options_.origin_filter));
     const auto is_confirmed = [&](const auto& failure) {
       return failure.second.code != EIO || earlier_failures.contains(failure.first);
     };
@@ -229,19 +217,19 @@ Result<void> Pruner::replace_scan() {
   return {};
 }
 
-Result<std::string> Pruner::evict_to_targets(int root_fd) {
+Result<std::string> Pruner::evict_to_targets(const DirectoryHandle& root) {
   SpaceDeficit deficit;
   while (true) {
-    deficit = TRY(measure_deficit(root_fd));
-    if (TRY(remove_directories(root_fd, deficit.is_metadata_scarce()))) continue;
-    const std::vector<Victim> victims = select_victims(deficit, TRY(get_pool_time(root_fd)));
+    deficit = TRY(measure_deficit(root));
+    if (TRY(remove_directories(root, deficit.is_metadata_scarce()))) continue;
+    const std::vector<Victim> victims = select_victims(deficit, TRY(get_pool_time(root)));
     if (victims.empty()) break;
     if (options_.is_dry_run) {
       for (const Victim& victim : victims) record_victim({victim.names, EvictionOutcome::kRemoved});
       outdated_victim_count_ = 0;
       break;
     }
-    const Result<void> result = evict_victims(root_fd, victims, options_.thread_count,
+    const Result<void> result = evict_victims(root, victims, options_.thread_count,
                                               is_first_pass_ ? kOpenFileRetryCount : 0,
                                               [&](const Victim& victim) { record_victim(victim); });
     // Some victims remain, and are older than the rest of the scan.
@@ -257,7 +245,7 @@ Result<std::string> Pruner::evict_to_targets(int root_fd) {
   return fmt::format("the files still take {}", format_size(tree_bytes_));
 }
 
-Result<bool> Pruner::remove_directories(int root_fd, bool is_metadata_scarce) {
+Result<bool> Pruner::remove_directories(const DirectoryHandle& root, bool is_metadata_scarce) {
   if (options_.is_dry_run || empty_directories_.get_count() == 0) return false;
   const bool has_excess =
       is_metadata_scarce && empty_directories_.get_count() >= kMinExcessDirectoryCount;
@@ -267,12 +255,11 @@ Result<bool> Pruner::remove_directories(int root_fd, bool is_metadata_scarce) {
                               kMinEmptyDirectoryAge, kMaxEmptyDirectoryAge);
   // A single pass would otherwise evict files in place of directories that are a moment too new.
   if (has_excess && is_first_pass_ && outdated_victim_count_ == 0 &&
-      empty_directories_.find_latest_change_time() >
-          TRY(get_pool_time(root_fd)) - min_age.count()) {
+      empty_directories_.find_latest_change_time() > TRY(get_pool_time(root)) - min_age.count()) {
     std::this_thread::sleep_for(min_age);
   }
   const uint64_t count = TRY(empty_directories_.remove_directories(
-      root_fd, TRY(get_pool_time(root_fd)) - min_age.count(), options_.thread_count));
+      root, TRY(get_pool_time(root)) - min_age.count(), options_.thread_count));
   const std::lock_guard lock(mutex_);
   report_.removed_directory_count += count;
   return count > 0;
@@ -283,8 +270,8 @@ std::string Pruner::get_writable_path() const {
 }
 
 // A user who may not write to the root sends the request through a directory below it.
-Result<void> Pruner::reclaim_space(int root_fd, ReclaimScope scope) const {
-  auto result = fuse::reclaim_space(root_fd, scope);
+Result<void> Pruner::reclaim_space(const DirectoryHandle& root, ReclaimScope scope) const {
+  auto result = root.reclaim_space(scope);
   const auto is_denied = [&] {
     const int code = result ? 0 : result.error().code;
     return code == EACCES || code == ENOENT || code == ENAMETOOLONG;
@@ -292,8 +279,8 @@ Result<void> Pruner::reclaim_space(int root_fd, ReclaimScope scope) const {
   if (!is_denied()) return result;
   for (std::filesystem::path path = get_writable_path(); is_denied() && !path.empty();
        path = path.parent_path()) {
-    result = open_directory_at(root_fd, path.c_str(), O_RDONLY).and_then([&](auto directory) {
-      return fuse::reclaim_space(directory.get(), scope);
+    result = root.open_directory(path, O_RDONLY).and_then([&](auto directory) {
+      return directory->reclaim_space(scope);
     });
   }
   return is_denied() ? Result<void>() : result;
@@ -309,15 +296,15 @@ Result<double> Pruner::get_min_free_fraction(const SpaceUsage& usage) const {
                   static_cast<double>(options_.min_free_bytes) / static_cast<double>(capacity));
 }
 
-Result<SpaceDeficit> Pruner::measure_deficit(int root_fd) const {
-  const SpaceUsage usage = TRY(fuse::get_space_usage(root_fd));
+Result<SpaceDeficit> Pruner::measure_deficit(const DirectoryHandle& root) const {
+  const SpaceUsage usage = TRY(root.get_space_usage());
   const double fraction = TRY(get_min_free_fraction(usage));
   const SpaceDeficit deficit(usage, fraction);
   if (deficit.find_scarce_resource() == nullptr || options_.is_dry_run) return deficit;
   // Releasing retired records restarts the listings of all hosts, so it is done only if it helps.
-  TRY(reclaim_space(root_fd, deficit.is_scarce(&SpaceUsage::records) ? ReclaimScope::kEverything
-                                                                     : ReclaimScope::kOrphans));
-  return SpaceDeficit(TRY(fuse::get_space_usage(root_fd)), fraction);
+  TRY(reclaim_space(root, deficit.is_scarce(&SpaceUsage::records) ? ReclaimScope::kEverything
+                                                                  : ReclaimScope::kOrphans));
+  return SpaceDeficit(TRY(root.get_space_usage()), fraction);
 }
 
 std::vector<Victim> Pruner::select_victims(SpaceDeficit& deficit, Timestamp now) {

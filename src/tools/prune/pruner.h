@@ -1,4 +1,4 @@
-// Evicts the least recently used cache entries of a directory on a mount.
+// Evicts the least recently used cache entries of a directory.
 //
 // Pruners on several hosts do not coordinate. Together they evict what one would, because:
 // 1. All sort the files into the same order, and evict a prefix of it.
@@ -33,6 +33,9 @@ struct PruneOptions {
   size_t thread_count = 1;
   // Unless it is empty, the only target is the removal of every entry that matches.
   OriginFilter origin_filter{};
+  // Called with `directory` for each pass and each scan.
+  std::function<Result<std::unique_ptr<DirectoryHandle>>(const std::filesystem::path&)>
+      open_directory = [](const std::filesystem::path& path) { return open_mount_directory(path); };
 
   bool needs_scan() const { return max_size || max_age || !origin_filter.is_empty(); }
 };
@@ -80,24 +83,24 @@ class Pruner {
   // Waits for the background scan, or scans now if there is none.
   Result<void> replace_scan();
   // Returns the value for PruneReport::unmet_target.
-  Result<std::string> scan_and_evict(int root_fd, bool has_new_scan = false);
+  Result<std::string> scan_and_evict(const DirectoryHandle& root, bool has_new_scan = false);
   // After scan_and_evict() has met the targets: evicts what a rename has hidden from it.
-  Result<std::string> evict_moved_entries(int root_fd, bool may_lack_entries);
+  Result<std::string> evict_moved_entries(const DirectoryHandle& root, bool may_lack_entries);
   // After scan_and_evict() with an origin filter: scans until no matching file can have been
   // missed.
-  Result<std::string> evict_unverified_entries(int root_fd);
+  Result<std::string> evict_unverified_entries(const DirectoryHandle& root);
   // True if the current scan lacks files of a directory that is in `first_versions`, which the
   // first table scan sets. Always false with an origin filter, whose files are verified instead.
-  Result<bool> has_missed_directory(int root_fd,
+  Result<bool> has_missed_directory(const DirectoryHandle& root,
                                     std::optional<InodeVersions>& first_versions) const;
   // Works on the current scan, and returns a description of a target that it cannot meet.
-  Result<std::string> evict_to_targets(int root_fd);
+  Result<std::string> evict_to_targets(const DirectoryHandle& root);
   Result<double> get_min_free_fraction(const SpaceUsage& usage) const;
   std::string get_writable_path() const;
-  Result<void> reclaim_space(int root_fd, ReclaimScope scope) const;
+  Result<void> reclaim_space(const DirectoryHandle& root, ReclaimScope scope) const;
   // Returns false if it removed none.
-  Result<bool> remove_directories(int root_fd, bool is_metadata_scarce);
-  Result<SpaceDeficit> measure_deficit(int root_fd) const;
+  Result<bool> remove_directories(const DirectoryHandle& root, bool is_metadata_scarce);
+  Result<SpaceDeficit> measure_deficit(const DirectoryHandle& root) const;
   // Takes the least recently used files that help, until their removal should meet every target.
   std::vector<Victim> select_victims(SpaceDeficit& deficit, Timestamp now);
   void record_victim(const Victim& victim);

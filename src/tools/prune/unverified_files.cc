@@ -12,8 +12,8 @@ constexpr int kMaxWriteCount = 3;
 }  // namespace
 
 Result<void> UnverifiedFiles::load_files() {
-  move_count_ = TRY(load_move_count(root_fd_));
-  versions_ = TRY(scan_inode_table(root_fd_, query_, thread_count_));
+  move_count_ = TRY(load_move_count(root_));
+  versions_ = TRY(scan_inode_table(root_, query_, thread_count_));
   for (const auto& [inode, version] : versions_) {
     if (version.parent == InodeNumber{} && version.location != InodeLocation::kOutside)
       write_counts_[inode] = 0;
@@ -59,15 +59,15 @@ bool UnverifiedFiles::has_changed_directory(const InodeVersions& old_versions,
 Result<void> UnverifiedFiles::remove_verified_files(const CacheTree& tree) {
   for (const InodeNumber inode : tree.non_entry_inodes) write_counts_.erase(inode);
   if (write_counts_.empty()) return {};
-  const uint64_t old_move_count = std::exchange(move_count_, TRY(load_move_count(root_fd_)));
+  const uint64_t old_move_count = std::exchange(move_count_, TRY(load_move_count(root_)));
   const InodeVersions old_versions =
-      std::exchange(versions_, TRY(scan_inode_table(root_fd_, query_, thread_count_)));
+      std::exchange(versions_, TRY(scan_inode_table(root_, query_, thread_count_)));
   std::erase_if(write_counts_, [&](const auto& file) {
     const auto version = versions_.find(file.first);
     return version == versions_.end() || version->second.location == InodeLocation::kOutside;
   });
   // chmod() and utimes() change the change time of a directory too.
-  if (TRY(load_move_count(root_fd_)) != old_move_count && has_changed_directory(old_versions, tree))
+  if (TRY(load_move_count(root_)) != old_move_count && has_changed_directory(old_versions, tree))
     return {};
   for (auto file = write_counts_.begin(); file != write_counts_.end();) {
     const InodeVersion& old_version = old_versions.at(file->first);

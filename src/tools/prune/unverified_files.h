@@ -17,8 +17,8 @@ namespace poolfs::prune {
 
 class UnverifiedFiles {
  public:
-  UnverifiedFiles(int root_fd, const OriginFilter& filter, size_t thread_count)
-      : root_fd_(root_fd), query_(filter.make_query()), thread_count_(thread_count) {}
+  UnverifiedFiles(const DirectoryHandle& root, const OriginFilter& filter, size_t thread_count)
+      : root_(root), query_(filter.make_query()), thread_count_(thread_count) {}
 
   // Adds every matching file of the pool. Files that are created later are never added.
   Result<void> load_files();
@@ -30,7 +30,7 @@ class UnverifiedFiles {
   bool is_scan_complete(const CacheTree& tree) const;
   bool has_changed_directory(const InodeVersions& old_versions, const CacheTree& tree) const;
 
-  int root_fd_;
+  const DirectoryHandle& root_;
   InodeQuery query_;
   size_t thread_count_;
   InodeVersions versions_;   // Of the latest table scan.

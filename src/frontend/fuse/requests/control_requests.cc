@@ -2,35 +2,15 @@
 #include <unistd.h>
 
 #include "common/caller.h"
+#include "frontend/access/token_file.h"
 #include "frontend/fuse/pool_handler.h"
-#include "frontend/mount_api/ioctl.h"
+#include "frontend/mount_api/entry_state.h"
 
 namespace poolfs::fuse {
 namespace {
 
 std::string_view get_name(const ControlArguments& arguments) {
   return {arguments.name.data(), strnlen(arguments.name.data(), arguments.name.size())};
-}
-
-Result<EntryState> load_entry_state(FileSystem& file_system, const Caller& caller,
-                                    InodeNumber directory, std::string_view name) {
-  const InodeNumber inode = TRY(file_system.lookup(caller, directory, name)).inode;
-  const Attributes attributes = TRY(file_system.get_attributes(caller, inode));
-  return EntryState{.inode = inode,
-                    .access_time = attributes.access_time,
-                    .modify_time = attributes.modify_time,
-                    .change_time = attributes.change_time,
-                    .last_use_time = attributes.last_use_time,
-                    .pool_time = file_system.get_time(),
-                    .block_count = static_cast<uint32_t>(attributes.block_count),
-                    .mode = attributes.mode,
-                    .link_count = attributes.link_count,
-                    .uid = attributes.uid,
-                    .cache_tree = attributes.cache_tree,
-                    .is_independent = attributes.is_independent,
-                    .is_published = attributes.publish_directory == directory,
-                    .gid = attributes.gid,
-                    .origin = attributes.origin};
 }
 
 // Takes the fields that follow `arguments` from `fuse_request`.
@@ -78,10 +58,11 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
 Reply PoolHandler::run_ioctl(const RequestContext& context) {
   const auto header = context.request.take_arguments<fuse_ioctl_in>();
   if ((header.flags & FUSE_IOCTL_DIR) == 0) return make_error(ENOTTY);
-  if (header.cmd == kHostNameIoctl) {
-    const auto host_id = context.request.take_value<uint32_t>();
-    HostNameArguments reply{.name = {}};
-    TRY(file_system_.find_host_name(context.caller, host_id))
+  if (header.cmd == kHostNameIoctl || header.cmd == kTokenNameIoctl) {
+    const auto id = context.request.take_value<uint32_t>();
+    CreatorNameArguments reply{.name = {}};
+    TRY(header.cmd == kHostNameIoctl ? file_system_.find_host_name(context.caller, id)
+                                     : find_token_name(file_system_, id, context.caller.stop_token))
         .copy(reply.name.data(), kMaxNameLength);
     return context.request.write_reply(fuse_ioctl_out{}, reply);
   }
