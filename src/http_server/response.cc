@@ -1,10 +1,12 @@
 #include "http_server/response.h"
 
-#include <fmt/chrono.h>
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/beast/http/status.hpp>
+#include <chrono>
+#include <ctime>
 
 namespace poolfs::http {
 namespace {
@@ -22,7 +24,7 @@ std::string_view get_current_date() {
 void Response::add_header(std::string_view name, std::string_view value) {
   if (std::ranges::any_of(value, [](unsigned char byte) { return byte < ' ' && byte != '\t'; }))
     return;
-  constexpr size_t kTypicalSize = 256;
+  constexpr size_t kTypicalSize = 320;
   if (headers.empty()) headers.reserve(kTypicalSize);
   headers.append(name).append(": ").append(value).append("\r\n");
 }
@@ -48,7 +50,30 @@ Response make_text_response(unsigned status, std::string text, std::string_view 
 }
 
 std::string format_http_date(time_t time) {
-  return fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(time));
+  // Each hit needs one, and the formats of <fmt/chrono.h> construct a stream and a locale.
+  using namespace std::chrono;
+  const sys_seconds time_point{seconds(time)};
+  const sys_days day = floor<days>(time_point);
+  const year_month_day date(day);
+  const hh_mm_ss clock_time(time_point - day);
+  return fmt::format(
+      FMT_COMPILE("{}, {:02} {} {} {:02}:{:02}:{:02} GMT"),
+      std::string_view("SunMonTueWedThuFriSat").substr(size_t{3} * weekday(day).c_encoding(), 3),
+      static_cast<unsigned>(date.day()),
+      std::string_view("JanFebMarAprMayJunJulAugSepOctNovDec")
+          .substr(size_t{3} * (static_cast<unsigned>(date.month()) - 1), 3),
+      static_cast<int>(date.year()), clock_time.hours().count(), clock_time.minutes().count(),
+      clock_time.seconds().count());
+}
+
+std::optional<time_t> parse_http_date(std::string_view text) {
+  const std::string terminated_text(text);
+  for (const char* format : {"%a, %d %b %Y %T GMT", "%a, %d-%b-%y %T GMT", "%a %b %d %T %Y"}) {
+    tm fields{};
+    if (strptime(terminated_text.c_str(), format, &fields) == terminated_text.c_str() + text.size())
+      return timegm(&fields);
+  }
+  return std::nullopt;
 }
 
 }  // namespace poolfs::http

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -61,5 +62,7 @@ Response make_text_response(unsigned status, std::string text = {},
                             std::string_view content_type = "text/plain");
 // Returns an IMF-fixdate (RFC 9110, section 5.6.7).
 std::string format_http_date(time_t time);
+// Also accepts the two obsolete formats.
+std::optional<time_t> parse_http_date(std::string_view text);
 
 }  // namespace poolfs::http

@@ -35,5 +35,30 @@ TEST_F(HttpTest, StalledDownloadsTakeLimitedMemoryAndComplete) {
     EXPECT_TRUE(client.receive_bytes(content.size()) == content);
 }
 
+TEST_F(HttpTest, TransfersProceedInSmallPartsWithoutABudget) {
+  std::vector<BufferBudget::Buffer> buffers;
+  for (BufferBudget* budget :
+       {&BufferBudget::get_download_budget(), &BufferBudget::get_upload_budget()})
+    buffers.push_back(budget->allocate_buffer(BufferBudget::kCapacity));
+  constexpr size_t kClientCount = 32;
+  const std::string content = generate_content(1, size_t{1} << 20);
+  const size_t initial_size = get_allocated_size();
+  std::vector<HttpClient> clients;
+  while (clients.size() < kClientCount) {
+    HttpClient& client = clients.emplace_back(url_);
+    client.send_headers("PUT /cache/object",
+                        fmt::format("Content-Length: {}\r\n", content.size() + 1));
+    client.send_bytes(content);
+  }
+  ASSERT_TRUE(
+      wait_until([&] { return statistics_.received_bytes == kClientCount * content.size(); }));
+  EXPECT_LT(get_allocated_size(), initial_size + kClientCount * content.size() * 3 / 4);
+  for (HttpClient& client : clients) {
+    client.send_bytes("x");
+    EXPECT_EQ(client.receive_headers().status, 201);
+  }
+  EXPECT_TRUE(send_request("GET /cache/object").body == content + "x");
+}
+
 }  // namespace
 }  // namespace poolfs::test

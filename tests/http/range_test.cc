@@ -90,6 +90,40 @@ TEST_F(HttpRangeTest, ResumedDownloadOfAChangedObjectStartsAgain) {
             200);
 }
 
+TEST_F(HttpRangeTest, RangeOfAMutableFileEndsEarlyOnlyIfItsBytesChange) {
+  // Larger than the sockets' buffers.
+  const std::string content = generate_content(1, size_t{16} << 20);
+  for (const bool is_written : {false, true}) {
+    REQUIRE(other_.write_file("cache/object", content));
+    File file = REQUIRE(other_.open("cache/object", O_WRONLY));
+    HttpClient client(url_);
+    client.send_headers("GET /cache/object", "Range: bytes=1-\r\n");
+    ASSERT_EQ(client.receive_headers().status, 206);
+    if (is_written) REQUIRE(write_string(file, content.size() - 3, "new"));
+    REQUIRE(other_.rename("cache/object", "cache/renamed"));
+    const std::string body = client.receive_bytes(content.size() - 1);
+    EXPECT_EQ(body.size() < content.size() - 1, is_written);
+    EXPECT_TRUE(content.substr(1).starts_with(body));
+  }
+}
+
+TEST_F(HttpRangeTest, DatesNeverMakeAnOldVersionCurrent) {
+  REQUIRE(other_.write_file("cache/object", "content"));
+  REQUIRE(other_.set_attributes("cache/object", {.modify_time = 784'111'777'500'000'000}));
+  EXPECT_THAT(get_object("").headers,
+              AllOf(testing::HasSubstr("Last-Modified: Sun, 06 Nov 1994 08:49:37 GMT\r\n"),
+                    testing::HasSubstr("Cache-Control: no-cache\r\n")));
+  EXPECT_THAT(send_request("GET /cache/missing").headers, testing::HasSubstr("no-cache"));
+  EXPECT_EQ(get_object("If-Modified-Since: Sun, 06 Nov 1994 08:49:37 GMT\r\n").status, 200);
+  for (const auto& [date, status] : {std::pair("Sun, 06 Nov 1994 08:49:37 GMT", 200),
+                                     {"Sun, 06 Nov 1994 08:49:36 GMT", 412},
+                                     {"Sunday, 06-Nov-94 08:49:36 GMT", 412},
+                                     {"Sun Nov  6 08:49:36 1994", 412},
+                                     {"yesterday", 200}}) {
+    EXPECT_EQ(get_object(fmt::format("If-Unmodified-Since: {}\r\n", date)).status, status) << date;
+  }
+}
+
 TEST_F(HttpRangeTest, ReadsCompareTheEntityTagAndChangesRefuseIt) {
   ASSERT_EQ(send_request("PUT /cache/object", "content").status, 201);
   const std::string tag = get_entity_tag();

@@ -15,8 +15,7 @@ namespace poolfs {
 class BufferBudget {
  public:
   static constexpr size_t kSmallSize = size_t{64} << 10;
-  static constexpr size_t kLargeBufferCount = 64;
-  static constexpr size_t kCapacity = kLargeBufferCount * kMaxWholeFileSize;
+  static constexpr size_t kCapacity = size_t{256} << 20;
 
   struct Releaser {
     void operator()(std::byte* data) const { budget->release_buffer(data, size); }

@@ -159,6 +159,7 @@ Result<Request> Server::admit_request(const RequestHead& head, Client& client,
   if (is_change(method)) condition = TRY(parse_change_preconditions(head));
   AdmissionQueue& queue = is_change(method) ? change_queue_ : read_queue_;
   return Request{{store_, *client.caller, std::move(path), queue, condition},
+                 large_buffers_,
                  state_.access_control.is_read_only()};
 }
 

@@ -1,7 +1,6 @@
 // Serves cache trees over HTTP, from the library. See journal/http-listener.md.
 #pragma once
 
-#include "frontend/cache/buffer_budget.h"
 #include "frontend/http/access_control.h"
 #include "frontend/http/methods/exchange.h"
 #include "frontend/http/tls_acceptor.h"
@@ -34,7 +33,9 @@ class Server {
   // behind a burst of uploads. See journal/http-admission.md.
   static constexpr size_t kReadSlotCount = 64;
   static constexpr size_t kChangeSlotCount = 32;
-  static constexpr size_t kLargeBufferCount = BufferBudget::kLargeBufferCount;
+  // The downloads above kMaxWholeFileSize that keep a buffer of that size. Further ones get small
+  // buffers, which leaves the rest of the BufferBudget to shorter ones.
+  static constexpr size_t kLargeBufferCount = 32;
 
   // `file_system` and `statistics` must outlive the server. Logs the URL.
   static Result<std::unique_ptr<Server>> start(Listener listener, FileSystem& file_system,
@@ -66,6 +67,7 @@ class Server {
   // Bounds the use of the pool by clients without a token, and keeps a probe from waiting for
   // reads.
   AdmissionQueue probe_queue_{1, statistics_.queued_count};
+  AdmissionQueue large_buffers_{kLargeBufferCount, statistics_.queued_count};
   std::stop_source stop_source_;
   const std::stop_token stop_token_ = stop_source_.get_token();
   SocketServer socket_server_;

@@ -69,6 +69,18 @@ Result<std::string> ObjectReader::read_all(const Caller& caller) {
   return text;
 }
 
+Result<void> ObjectReader::hash_range(const Caller& caller, uint64_t offset, uint64_t end_offset,
+                                      std::span<std::byte> buffer) {
+  limit_to_range(end_offset);
+  if (content_.attributes.is_immutable || end_offset <= content_.read_size) return {};
+  discard_prefix();
+  digests_.clear();
+  while (offset < end_offset) offset += TRY(read_part(caller, offset, buffer));
+  for (const PartDigest& digest : std::exchange(digests_, {}))
+    range_hashes_[digest.offset] = digest.hash;
+  return {};
+}
+
 Result<size_t> ObjectReader::read_part(const Caller& caller, uint64_t offset,
                                        std::span<std::byte> output) {
   if (range_end_) output = output.first(std::min<uint64_t>(output.size(), *range_end_ - offset));
@@ -86,7 +98,13 @@ Result<size_t> ObjectReader::read_open_file(const Caller& caller, uint64_t offse
   const size_t count = TRY(file_->read(caller, offset, output));
   if (count == 0) return make_error(ESTALE);
   if (content_.attributes.is_immutable) return count;
-  digests_.push_back({offset, count, compute_hash(output.first(count))});
+  const auto hash = compute_hash(output.first(count));
+  if (!range_hashes_.empty()) {
+    if (range_hashes_[offset] != hash) return make_error(ESTALE);
+    TRY(check_attributes(caller));
+    return count;
+  }
+  digests_.push_back({offset, count, hash});
   TRY(check_attributes(caller));
   if (offset + count >= get_size()) TRY(check_digests(caller));
   return count;
@@ -99,6 +117,7 @@ Result<void> ObjectReader::check_attributes(const Caller& caller) {
       std::tie(known.size, known.mode, known.uid, known.gid)) {
     return make_error(ESTALE);
   }
+  if (!range_hashes_.empty()) return {};
   if (current.content_version != known.content_version) {
     if (range_end_ ||
         (current.modify_time != known.modify_time && current.link_count == known.link_count))

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "poolfs/file_system.h"
 
@@ -23,6 +24,11 @@ class ObjectReader {
   // Makes read_part() end at `end_offset`, which is at most get_size(). The caller combines the
   // bytes with others of the same tag, so a read fails after any change of the tag.
   void limit_to_range(uint64_t end_offset) { range_end_ = end_offset; }
+  // Hashes a range of a mutable file in advance, so that only a change of its bytes fails a read.
+  // read_part() must then start at `offset`, with buffers of the size of `buffer`. Discards the
+  // prefix, and fails with ESTALE if the tag has changed by the end of the call.
+  Result<void> hash_range(const Caller& caller, uint64_t offset, uint64_t end_offset,
+                          std::span<std::byte> buffer);
   std::span<std::byte> get_prefix() const { return {prefix_, content_.read_size}; }
   // For an object that exceeds its prefix. read_part() then reads those bytes again.
   void discard_prefix() {
@@ -55,6 +61,7 @@ class ObjectReader {
   std::byte* prefix_ = nullptr;                 // The first `content_.read_size` bytes.
   std::optional<File> file_;                    // For the rest.
   std::vector<PartDigest> digests_;             // Of everything read from a mutable `file_`.
+  std::map<uint64_t, std::array<uint64_t, 2>> range_hashes_;  // Of hash_range(), by offset.
   bool has_new_version_ = false;  // Since the first of `digests_` was computed or checked.
 };
 

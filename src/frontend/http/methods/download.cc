@@ -1,5 +1,6 @@
 #include "frontend/http/methods/download.h"
 
+#include "common/timestamp.h"
 #include "frontend/cache/action_result.h"
 #include "frontend/cache/buffer_budget.h"
 #include "frontend/http/methods/byte_range.h"
@@ -11,9 +12,13 @@ namespace {
 // The body of a response. One buffer takes the prefix, and then each further part.
 class Download : public BodySource {
  public:
-  Download(const Request& request, BufferBudget::Buffer buffer, ObjectReader object,
-           ByteRange range)
-      : request_(request), buffer_(std::move(buffer)), object_(std::move(object)), range_(range) {}
+  Download(const Request& request, BufferBudget::Buffer buffer, AdmissionQueue::Slot large_buffer,
+           ObjectReader object, ByteRange range)
+      : request_(request),
+        buffer_(std::move(buffer)),
+        large_buffer_(std::move(large_buffer)),
+        object_(std::move(object)),
+        range_(range) {}
 
   std::span<const std::byte> get_first_part() override {
     const std::span<const std::byte> prefix = object_.get_prefix();
@@ -36,6 +41,7 @@ class Download : public BodySource {
 
   const Request& request_;
   const BufferBudget::Buffer buffer_;
+  const AdmissionQueue::Slot large_buffer_;
   ObjectReader object_;
   ByteRange range_;  // What has not been returned yet.
 };
@@ -76,9 +82,17 @@ Result<std::optional<ByteRange>> select_range(const RequestHead& head, uint64_t 
   return parse_byte_range(*range, size);
 }
 
-}  // namespace
+// RFC 9110, section 13.2.2. If-Modified-Since is ignored, since two versions can share a second.
+bool has_false_precondition(const RequestHead& head, std::string_view entity_tag,
+                            time_t modify_time) {
+  if (const auto tags = head.find_header("If-Match"))
+    return !matches_entity_tag(*tags, entity_tag, /*allows_weak_tag=*/false);
+  const auto text = head.find_header("If-Unmodified-Since");
+  return text && parse_http_date(*text).value_or(modify_time) < modify_time;
+}
 
-Result<Response> download_object(const RequestHead& head, const Request& request, Method method) {
+Result<Response> try_download_object(const RequestHead& head, const Request& request,
+                                     Method method) {
   BufferBudget::Buffer buffer;
   ObjectReader object = TRY(open_object(request, method, buffer));
   Result<std::string> signature_result = object.read_signature(request.caller);
@@ -90,8 +104,10 @@ Result<Response> download_object(const RequestHead& head, const Request& request
   const std::string signature = TRY(std::move(signature_result));
   const uint64_t size = object.get_size();
   const std::string entity_tag = format_entity_tag(object.format_version_tag());
-  const auto required_tags = head.find_header("If-Match");
-  if (required_tags && !matches_entity_tag(*required_tags, entity_tag, /*allows_weak_tag=*/false))
+  // Last-Modified must not be after Date.
+  const time_t modify_time = std::clamp<time_t>(
+      object.get_attributes().modify_time / kNanosecondsPerSecond, 0, time(nullptr));
+  if (has_false_precondition(head, entity_tag, modify_time))
     return make_error(ErrorKind::kPreconditionFailed);
   const auto excluded_tags = head.find_header("If-None-Match");
   const bool is_unmodified =
@@ -105,13 +121,23 @@ Result<Response> download_object(const RequestHead& head, const Request& request
     return response;
   }
   const ByteRange range = selection->value_or(ByteRange{0, size});
-  if (*selection) object.limit_to_range(range.end_offset);
+  AdmissionQueue::Slot large_buffer;
+  if (method == Method::kGet && size > kMaxWholeFileSize) {
+    large_buffer = request.large_buffers.try_acquire_slot();
+    if (!large_buffer) {
+      object.discard_prefix();
+      buffer = BufferBudget::get_download_budget().allocate_buffer(BufferBudget::kSmallSize);
+    }
+  }
+  if (*selection)
+    TRY(object.hash_range(request.caller, range.offset, range.end_offset, buffer.get_bytes()));
   Response response{.status = is_unmodified ? status::kNotModified : status::kOk,
                     .size = is_unmodified ? 0 : range.end_offset - range.offset};
-  response.source =
-      std::make_unique<Download>(request, std::move(buffer), std::move(object), range);
+  response.source = std::make_unique<Download>(request, std::move(buffer), std::move(large_buffer),
+                                               std::move(object), range);
   response.set_content_type("application/octet-stream");
   response.add_header("ETag", entity_tag);
+  response.add_header("Last-Modified", format_http_date(modify_time));
   response.add_header("Accept-Ranges", "bytes");
   if (!signature.empty()) response.add_header(kArtifactTagHeader, signature);
   if (*selection) {
@@ -121,6 +147,18 @@ Result<Response> download_object(const RequestHead& head, const Request& request
     response.add_header("Content-Range", text);
   }
   return response;
+}
+
+}  // namespace
+
+Result<Response> download_object(const RequestHead& head, const Request& request, Method method) {
+  // A mutable file can change while its range is hashed.
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<Response> response = try_download_object(head, request, method);
+    if (response || response.error().code != ESTALE || attempt_count == kMaxAttemptCount)
+      return response;
+  }
 }
 
 }  // namespace poolfs::http

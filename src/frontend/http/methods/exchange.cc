@@ -107,6 +107,9 @@ Response Exchange::make_response() {
       (method_ == Method::kGet || method_ == Method::kHead)) {
     response.status = status::kNotFound;
   }
+  // A proxy must not guess a lifetime for a hit or a miss, since any request can replace the
+  // object.
+  if (!is_change(method_)) response.add_header("Cache-Control", "no-cache");
   status_ = response.status;
   return response;
 }

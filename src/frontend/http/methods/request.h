@@ -19,6 +19,7 @@ inline bool is_change(Method method) {
 
 // A request that AccessControl has admitted.
 struct Request : CacheRequest {
+  AdmissionQueue& large_buffers;  // A long download with one of its slots keeps a large buffer.
   bool is_listener_read_only = false;
 };
 
