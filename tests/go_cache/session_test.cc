@@ -10,6 +10,7 @@
 #include "http/http_fixture.h"
 #include "pool/remote/remote_pool.h"
 #include "tools/go_cache/downloader.h"
+#include "tools/go_cache/protocol.h"
 
 namespace poolfs::test {
 namespace {
@@ -204,6 +205,22 @@ TEST_F(GoCacheTest, CommandUsesGoCacheDirectoryWithoutAWritableHome) {
       {get_poolfs_binary(), url_ + "/cache/go", local_.get_path(), format_put()});
   EXPECT_THAT(output, HasSubstr(R"("DiskPath":")" + local_.get_path().native()));
   EXPECT_EQ(get_output("reader"), "hello");
+}
+
+TEST_F(GoCacheTest, LargeBodyIsDecodedInBoundedParts) {
+  constexpr size_t kGroupCount = size_t{1} << 20;
+  std::string text = "\"";
+  for (size_t index = 0; index < kGroupCount; ++index) text += "YWFh";
+  std::istringstream input(text + "YQ==\"\nnext");
+  size_t size = 0;
+  auto check_part = [&](std::span<const std::byte> part) {
+    EXPECT_LE(part.size(), size_t{64} << 10);
+    size += std::ranges::count(part, std::byte{'a'});
+    return Result<void>();
+  };
+  REQUIRE(go_cache::read_body(input, 3 * kGroupCount + 1, check_part));
+  EXPECT_EQ(size, 3 * kGroupCount + 1);
+  EXPECT_EQ(input.get(), 'n');
 }
 
 TEST_F(GoCacheTest, IncompleteBodyIsNotStored) {

@@ -178,8 +178,8 @@ Result<void> LocalStore::pin_output(const Entry& entry) {
   const std::string path = get_output_path(entry);
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   TRY(lock_file(file, LOCK_SH, path));
-  if (const auto content = read_verified_output(path, entry); !content) {
-    if (content.error().code != EBADMSG) return tl::make_unexpected(content.error());
+  if (const auto output = open_verified_output(path, entry); !output) {
+    if (output.error().code != EBADMSG) return tl::make_unexpected(output.error());
     TRY(lock_file(file, LOCK_EX, path));
     if (unlink(path.c_str()) != 0) return make_system_error(path);
     return make_error(ENOENT);
@@ -208,7 +208,7 @@ Result<std::unique_ptr<LocalStore::PartialOutput>> LocalStore::create_output() {
 }
 
 Result<void> LocalStore::add_output(const Entry& entry, const PartialOutput& output) {
-  TRY(read_verified_output(output.path, entry));
+  TRY(open_verified_output(output.path, entry));
   const std::string output_path = get_output_path(entry);
   while (link(output.path.c_str(), output_path.c_str()) != 0) {
     if (errno != EEXIST) return make_system_error(output_path);

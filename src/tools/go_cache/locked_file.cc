@@ -1,7 +1,7 @@
 #include "tools/go_cache/locked_file.h"
 
 #include <fcntl.h>
-#include <openssl/sha.h>
+#include <openssl/evp.h>
 #include <sys/file.h>
 
 namespace poolfs::go_cache {
@@ -24,31 +24,31 @@ Result<void> remove_unused_file(const std::string& path) {
   return {};
 }
 
-Result<std::vector<std::byte>> read_verified_output(const std::string& path, const Entry& entry) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status {};
-  if (!file.is_valid() || fstat(file.get(), &status) != 0) return make_system_error(path);
-  std::vector<std::byte> content(status.st_size);
-  for (size_t offset = 0; offset < content.size();) {
-    const ssize_t read_size = read(file.get(), &content[offset], content.size() - offset);
+Result<FileDescriptor> open_verified_output(const std::string& path, const Entry& entry) {
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) return make_system_error(path);
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> sha(EVP_MD_CTX_new(),
+                                                                    EVP_MD_CTX_free);
+  bool is_valid = sha && EVP_DigestInit_ex(sha.get(), EVP_sha256(), nullptr) == 1;
+  std::vector<std::byte> buffer(std::clamp<uint64_t>(entry.output_size, 4 << 10, 256 << 10));
+  uint64_t size = 0;
+  while (const ssize_t read_size = read(file.get(), buffer.data(), buffer.size())) {
     if (read_size < 0) return make_system_error(path);
-    if (read_size == 0) content.resize(offset);
-    offset += read_size;
+    is_valid = is_valid && EVP_DigestUpdate(sha.get(), buffer.data(), read_size) == 1;
+    size += read_size;
   }
   Digest digest{};
-  if (SHA256(reinterpret_cast<const uint8_t*>(content.data()), content.size(), digest.data()) ==
-      nullptr) {
+  if (!is_valid || EVP_DigestFinal_ex(sha.get(), digest.data(), nullptr) != 1)
     return make_error(ENOTSUP, "OpenSSL cannot compute SHA-256");
-  }
   if (digest != entry.output_id) {
     return make_error(EBADMSG, "the output {} has the SHA-256 {}", format_hex(entry.output_id),
                       format_hex(digest));
   }
-  if (content.size() != entry.output_size) {
+  if (size != entry.output_size) {
     return make_error(EMSGSIZE, "the output {} has {} bytes instead of {}", format_hex(digest),
-                      content.size(), entry.output_size);
+                      size, entry.output_size);
   }
-  return content;
+  return file;
 }
 
 }  // namespace poolfs::go_cache

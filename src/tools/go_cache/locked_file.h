@@ -20,6 +20,6 @@ Result<void> remove_unused_file(const std::string& path);
 
 // Fails with EBADMSG if the digest differs from that of `entry`, and with EMSGSIZE if only the size
 // does.
-Result<std::vector<std::byte>> read_verified_output(const std::string& path, const Entry& entry);
+Result<FileDescriptor> open_verified_output(const std::string& path, const Entry& entry);
 
 }  // namespace poolfs::go_cache

@@ -1,6 +1,7 @@
 #include "tools/go_cache/protocol.h"
 
 #include <fmt/chrono.h>
+#include <openssl/evp.h>
 
 #include <nlohmann/json.hpp>
 
@@ -28,6 +29,38 @@ bool read_nonempty_line(std::istream& input, std::string& line) {
   return std::getline(input >> std::ws, line).good();
 }
 
+// OpenSSL's decoder is faster than libsodium's, and less strict. The caller verifies the digest.
+Result<void> decode_string(std::istream& input, uint64_t size,
+                           FunctionRef<Result<void>(std::span<const std::byte>)> on_part) {
+  constexpr uint64_t kMaxGroupCount = 16 << 10;  // A group has 3 bytes in 4 characters.
+  const auto make_body_error = [size] {
+    return make_error(EPROTO, "the body is not {} bytes as a string in base64", size);
+  };
+  if (input.peek() != '"') return make_body_error();
+  input.ignore();
+  std::vector<char> text;
+  std::vector<uint8_t> bytes;
+  for (uint64_t remaining_size = size; remaining_size > 0; remaining_size -= bytes.size()) {
+    const int group_count =
+        static_cast<int>(std::min((remaining_size - 1) / 3 + 1, kMaxGroupCount));
+    const int text_size = 4 * group_count;
+    text.resize(text_size + 1);
+    bytes.resize(size_t{3} * group_count);
+    if (input.get(text.data(), std::ssize(text), '\n').gcount() != text_size ||
+        EVP_DecodeBlock(bytes.data(), reinterpret_cast<const uint8_t*>(text.data()), text_size) !=
+            std::ssize(bytes)) {
+      return make_body_error();
+    }
+    // The decoder returns a zero for each padding character.
+    const auto padding_size = std::ranges::count(std::span(text).last(3), '=');
+    bytes.resize(std::min<uint64_t>(bytes.size(), remaining_size));
+    if (padding_size != 3 * group_count - std::ssize(bytes)) return make_body_error();
+    TRY(on_part(std::as_bytes(std::span(bytes))));
+  }
+  if (input.peek() != '"') return make_body_error();
+  return {};
+}
+
 std::string quote_string(const std::string& text) {
   return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
 }
@@ -52,21 +85,16 @@ Result<std::optional<Request>> read_request(std::istream& input) {
   } catch (const Json::exception& error) {
     return make_error(EPROTO, "the input is not a GOCACHEPROG request: {}", error.what());
   }
-  if (request.body_size > 0 && !read_nonempty_line(input, request.encoded_body)) {
-    return std::nullopt;
-  }
   return request;
 }
 
-Result<std::vector<uint8_t>> decode_body(const Request& request) {
-  if (request.body_size == 0) return {};
-  const std::string_view text = request.encoded_body;
-  if (text.size() <= request.body_size || !text.starts_with('"') || !text.ends_with('"')) {
-    return make_error(EPROTO, "the body is not a string of BodySize {}", request.body_size);
-  }
-  std::vector<uint8_t> body(request.body_size);
-  TRY(decode_base64("the body", text.substr(1, text.size() - 2), body));
-  return body;
+Result<void> read_body(std::istream& input, uint64_t size,
+                       FunctionRef<Result<void>(std::span<const std::byte>)> on_part) {
+  if (size == 0) return {};
+  Result<void> result = decode_string(input >> std::ws, size, on_part);
+  input.clear(input.rdstate() & ~std::ios::failbit);
+  input.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  return result;
 }
 
 std::string format_entry_response(int64_t id, const Entry& entry, const std::string& disk_path) {

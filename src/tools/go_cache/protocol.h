@@ -3,8 +3,9 @@
 
 #include <istream>
 #include <optional>
-#include <vector>
+#include <span>
 
+#include "common/function_ref.h"
 #include "common/result.h"
 #include "tools/go_cache/entry.h"
 
@@ -21,12 +22,14 @@ struct Request {
   // Of put.
   Digest output_id{};
   uint64_t body_size = 0;
-  std::string encoded_body;
 };
 
-// Returns nothing at the end of `input`.
+// Returns nothing at the end of `input`. read_body() must follow.
 Result<std::optional<Request>> read_request(std::istream& input);
-Result<std::vector<uint8_t>> decode_body(const Request& request);
+// Passes the body to `on_part` in parts of a bounded size, and consumes its line even after an
+// error. If the exit of Go has cut off that line, `input` is no longer good().
+Result<void> read_body(std::istream& input, uint64_t size,
+                       FunctionRef<Result<void>(std::span<const std::byte>)> on_part);
 
 std::string format_entry_response(int64_t id, const Entry& entry, const std::string& disk_path);
 std::string format_miss_response(int64_t id);

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "common/os/mapped_memory.h"
+
 namespace poolfs::go_cache {
 namespace {
 
@@ -20,6 +22,13 @@ std::string get_object_path(const Digest& action_id) {
 
 std::string get_successors_path(const Digest& action_id) {
   return get_object_path(action_id) + ".next";
+}
+
+// The pages belong to the page cache, so the kernel can reclaim them.
+Result<MappedMemory> map_output(const std::string& path, const Entry& entry) {
+  const FileDescriptor file = TRY(open_verified_output(path, entry));
+  if (entry.output_size == 0) return MappedMemory();
+  return MappedMemory::create(entry.output_size, PROT_READ, MAP_SHARED, file.get(), path);
 }
 
 // Copies the start of `source` to `destination`, and removes the copied bytes from both spans.
@@ -44,11 +53,11 @@ std::optional<Entry> RemoteStore::download_entry(const Digest& action_id) {
 }
 
 void RemoteStore::upload_entry(const Digest& action_id, const Entry& entry) {
-  const auto content = read_verified_output(local_store_.get_output_path(entry), entry);
+  const auto content = map_output(local_store_.get_output_path(entry), entry);
   if (!content) return report_failure(content.error());
-  if (upload_object(get_object_path(action_id), {std::as_bytes(std::span(&entry, 1)), *content})) {
+  if (upload_object(get_object_path(action_id),
+                    {std::as_bytes(std::span(&entry, 1)), content->get_bytes()}))
     return;
-  }
   const Result<void> result = local_store_.add_entry(action_id, entry, EntryKind::kRefused);
   if (!result) report_failure(result.error());
 }

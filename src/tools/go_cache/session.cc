@@ -20,7 +20,12 @@ class CacheSession {
   Result<void> serve_requests(std::istream& input) {
     std::optional<Request> request = TRY(read_request(input));
     for (; request && request->command != "close"; request = TRY(read_request(input))) {
-      dispatch_request(std::move(*request));
+      Result<Output> body = receive_body(input, *request);
+      if (!input.good()) {
+        request.reset();
+        break;
+      }
+      dispatch_request(std::move(*request), std::move(body));
     }
     request_threads_.join();
     downloader_.cancel_prefetches();
@@ -31,13 +36,26 @@ class CacheSession {
   }
 
  private:
-  void dispatch_request(Request request) {
+  using Output = std::shared_ptr<LocalStore::PartialOutput>;
+
+  // The body of a put goes to a file as it arrives, so that its size takes no memory.
+  Result<Output> receive_body(std::istream& input, const Request& request) {
+    Result<Output> output;
+    if (request.command == "put") output = local_store_.create_output();
+    auto append_part = [&](std::span<const std::byte> part) {
+      return output && *output ? (*output)->append_bytes(part) : Result<void>();
+    };
+    TRY(read_body(input, request.body_size, append_part));
+    return output;
+  }
+
+  void dispatch_request(Request request, Result<Output> body) {
     downloader_.record_use(request.action_id);
     if (request.command == "get") return serve_get(request.id, request.action_id);
-    post(request_threads_, [this, request = std::move(request)] {
+    post(request_threads_, [this, request = std::move(request), body = std::move(body)] {
       const Result<void> result =
           request.command == "put"
-              ? serve_put(request)
+              ? serve_put(request, body)
               : make_error(ENOSYS, "the command '{}' is not get, put or close", request.command);
       if (!result) send_response(format_error_response(request.id, result.error()));
     });
@@ -51,13 +69,12 @@ class CacheSession {
     downloader_.prefetch_successors(action_id);
   }
 
-  Result<void> serve_put(const Request& request) {
-    const std::vector<uint8_t> body = TRY(decode_body(request));
+  Result<void> serve_put(const Request& request, const Result<Output>& body) {
+    const Output output = TRY(body);
     const std::chrono::nanoseconds time = std::chrono::system_clock::now().time_since_epoch();
-    const Entry entry{
-        .output_id = request.output_id, .output_size = body.size(), .store_time = time.count()};
-    const auto output = TRY(local_store_.create_output());
-    TRY(output->append_bytes(std::as_bytes(std::span(body))));
+    const Entry entry{.output_id = request.output_id,
+                      .output_size = request.body_size,
+                      .store_time = time.count()};
     TRY(local_store_.add_output(entry, *output));
     TRY(local_store_.add_entry(request.action_id, entry));
     downloader_.record_put(request.action_id, entry);
