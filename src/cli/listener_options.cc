@@ -39,6 +39,9 @@ void add_http_options(CLI::App& command, http::Options& options, http::Options& 
   add_duration_option(command, "--http-idle-timeout", options.idle_timeout,
                       "Close an HTTP connection after this time without traffic. Keep it above a "
                       "load balancer's idle timeout");
+  add_duration_option(command, "--http-max-queue-delay", options.max_queue_delay,
+                      "Under lasting overload, refuse the HTTP requests that would wait longer "
+                      "than this. 0s never refuses");
 }
 
 void add_access_options(CLI::App& command, AccessOptions& options) {

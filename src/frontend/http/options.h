@@ -17,6 +17,7 @@ struct Options {
   std::filesystem::path mount_point{};
   bool should_allow_other = false;
   std::chrono::milliseconds idle_timeout = std::chrono::seconds(120);
+  std::chrono::milliseconds max_queue_delay{250};  // See OverloadDetector.
   // During a transfer each takes one of at least 4,096 hazard slots.
   size_t max_connection_count = 2048;
 };

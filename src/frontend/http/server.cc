@@ -59,6 +59,7 @@ Result<Listener> Listener::open(Options options, AccessServices& services) {
                   std::move(access_control),
                   std::min<size_t>(options.max_connection_count, limit.rlim_cur / 4),
                   std::chrono::ceil<std::chrono::seconds>(options.idle_timeout),
+                  options.max_queue_delay,
                   std::move(tls_acceptor),
                   services.get_access_log()};
 }
@@ -92,6 +93,8 @@ Server::Server(const Listener& listener, FileSystem& file_system, Statistics& st
     : store_(file_system),
       statistics_(statistics),
       state_{statistics, listener.access_control, listener.access_log},
+      read_queue_(kReadSlotCount, statistics.queued_count, listener.max_queue_delay),
+      change_queue_(kChangeSlotCount, statistics.queued_count, listener.max_queue_delay),
       socket_server_({"http", get_concurrency(file_system), listener.max_connection_count,
                       listener.idle_timeout, statistics.connection_count,
                       std::bind_front(&Server::make_handler, this),
@@ -158,6 +161,11 @@ Result<Request> Server::admit_request(const RequestHead& head, Client& client,
   PublishCondition condition;
   if (is_change(method)) condition = TRY(parse_change_preconditions(head));
   AdmissionQueue& queue = is_change(method) ? change_queue_ : read_queue_;
+  // Nx fails its build for a refusal.
+  if (!is_nx_entry(path) && queue.should_refuse_request()) {
+    ++statistics_.overload_refusal_count;
+    return make_error(kOverloaded, "the listener is overloaded; repeat the request later");
+  }
   return Request{{store_, *client.caller, std::move(path), queue, condition},
                  large_buffers_,
                  state_.access_control.is_read_only()};

@@ -18,6 +18,7 @@ struct Listener {
   AccessControl access_control;
   size_t max_connection_count = 0;
   std::chrono::seconds idle_timeout{};
+  std::chrono::milliseconds max_queue_delay{};
   std::shared_ptr<TlsAcceptor> tls_acceptor;  // Null without TLS.
   AccessLog* access_log = nullptr;
 };
@@ -62,8 +63,8 @@ class Server {
   const CacheStore store_;
   Statistics& statistics_;
   ListenerState state_;
-  AdmissionQueue read_queue_{kReadSlotCount, statistics_.queued_count};
-  AdmissionQueue change_queue_{kChangeSlotCount, statistics_.queued_count};
+  AdmissionQueue read_queue_;
+  AdmissionQueue change_queue_;
   // Bounds the use of the pool by clients without a token, and keeps a probe from waiting for
   // reads.
   AdmissionQueue probe_queue_{1, statistics_.queued_count};

@@ -29,6 +29,8 @@ std::vector<MetricSample> Statistics::collect_samples() {
       {"action_hits_total", "GET requests that found an action result", action_hit_count_},
       {"action_misses_total", "GET requests that found no action result", action_miss_count_},
       {"connections", "Open connections", connection_count},
+      {"overload_refusals_total", "Requests that got 503 because their queue was too long",
+       overload_refusal_count},
       {"queued_requests", "Requests that wait for admission", queued_count},
       {"received_bytes_total", "Bytes of request bodies", received_bytes},
       {"served_bytes_total", "Sizes of the objects and ranges that GET requests found",

@@ -17,6 +17,7 @@ class Statistics {
   MetricSources make_metric_sources();
 
   std::atomic<uint64_t> connection_count = 0;
+  std::atomic<uint64_t> overload_refusal_count = 0;
   std::atomic<uint64_t> queued_count = 0;
   std::atomic<uint64_t> received_bytes = 0;
 

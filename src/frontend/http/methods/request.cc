@@ -56,6 +56,7 @@ Response make_error_response(Method method, const Error& error) {
   if (response.status == status::kUnauthorized) {
     response.add_header("WWW-Authenticate", R"(Basic realm="poolfs")");
   }
+  if (error.code == kOverloaded) response.add_header("Retry-After", "1");
   return response;
 }
 

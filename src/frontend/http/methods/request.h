@@ -8,6 +8,9 @@
 
 namespace poolfs::http {
 
+// The error code of a request that is refused because its queue is too long.
+inline constexpr int kOverloaded = EBUSY;
+
 enum class Method { kGet, kHead, kPropfind, kPut, kDelete, kMkcol, kOther };
 inline constexpr std::array<std::string_view, 7> kMethodNames = {
     "GET", "HEAD", "PROPFIND", "PUT", "DELETE", "MKCOL", "OTHER"};
