@@ -38,7 +38,7 @@ inline constexpr size_t kMaxWholeFileSize = size_t{2} << 20;
 // Of a directory that is pinned, or that a directory is moved into.
 inline constexpr size_t kMaxAncestorCount = 2048;
 inline constexpr uint32_t kMaxLinkCount = (uint32_t{1} << 31) - 1;
-inline constexpr uint32_t kMaxHostCount = 1024;
+inline constexpr uint32_t kMaxHostCount = 2048;
 inline constexpr uint32_t kMaxCacheTreeCount = 65535;
 inline constexpr uint64_t kBlockSize = 4096;
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 43;

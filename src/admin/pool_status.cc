@@ -46,9 +46,18 @@ Result<void> add_host_details(ReconnectingConnection& connection, std::span<cons
       status.reserved_bytes += uint64_t{kUnitSizes[units.heap]} * std::popcount(units.mask);
     }
   }
-  status.open_file_count = TRY(read_hazard_slots(connection, hosts, [&](uint32_t index) {
-                             return index == status.index;
-                           })).size();
+  return {};
+}
+
+Result<void> count_open_files(ReconnectingConnection& connection, std::span<HostStatus> statuses) {
+  for (const PartitionIndex partition : connection.get_layout().get_partitions()) {
+    const auto hosts = TRY(load_partition_hosts(connection, partition));
+    for (HostStatus& status : statuses) {
+      const auto is_selected = [&](uint32_t index) { return index == status.index; };
+      status.open_file_count +=
+          TRY(read_hazard_slots(connection, partition, hosts, is_selected)).size();
+    }
+  }
   return {};
 }
 
@@ -118,6 +127,7 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
     host.clock_skew = std::chrono::nanoseconds(heartbeat.get_skew());
     TRY(add_host_details(connection, hosts, owner_words, host));
   }
+  TRY(count_open_files(connection, status.hosts));
   return status;
 }
 

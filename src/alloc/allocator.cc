@@ -1,278 +1,133 @@
-// Allocation from a reservation, within a transaction.
 #include "alloc/allocator.h"
 
-#include <algorithm>
-#include <bit>
-
-#include "alloc/reservation_check.h"
-
 namespace poolfs {
-namespace {
-
-// By default, one refill for each worker of the pool adds up to 1 / kReservedFraction of a heap.
-constexpr uint64_t kReservedFraction = 32;
-// expect_units() adds at most 1 / kExpectedFraction of a heap to one reservation.
-constexpr uint64_t kExpectedFraction = 256;
-constexpr PerHeap<Counter> kNoSpaceCounters = {
-    {Counter::kNoRecordSpace, Counter::kNoDataSpace, Counter::kNoWordSpace, Counter::kNoWordSpace}};
-
-}  // namespace
 
 Allocator::Allocator(Transaction& txn)
-    : txn_(txn), layout_(txn.get_layout()), worker_(txn.get_worker().value_or(kNoWorker)) {
-  for (const Heap heap : kHeaps) {
-    batch_sizes_[heap] = std::min<uint64_t>(
-        layout_.get_unit_count(heap) / (layout_.get_worker_count() * kReservedFraction) + 1,
-        kMaxBatchSizes[heap]);
-  }
-  min_batch_sizes_ = batch_sizes_;
+    : txn_(txn), partitions_(txn.get_layout().get_partition_count()) {}
+
+void Allocator::add_partition(PartitionIndex partition) {
+  partitions_[to_integer(partition)] = std::make_unique<PartitionAllocator>(*this, txn_, partition);
+  used_partitions_.insert(partition);
 }
 
-Result<void> Allocator::load_reservation() {
-  TRY(load_words(txn_.get_connection(), layout_.get_reservation_word(worker_, 0), words_));
-  const bool has_check_codes =
-      TRY(check_reservation(txn_.get_connection(), words_, txn_.get_transaction_id()));
-  const auto set_used_slots = [this]() -> Result<void> {
-    for (uint32_t slot = 0; slot < kReservationSlotCount; ++slot) {
-      if (words_[slot].value != 0) set_slot(slot, remove_check_code(words_[slot].value));
-    }
-    return {};
-  };
-  TRY(set_used_slots());
-  end_attempt(false);
-  return has_check_codes ? Result<void>() : run_with_reservation(set_used_slots);
+Result<void> Allocator::load_reservations(PartitionSet partitions) {
+  for (const PartitionIndex partition : partitions) TRY(get_partition(partition).take_over());
+  return {};
 }
 
-// After a commit with an unknown outcome, `words_` may differ from the pool. The connection
-// resolves that commit before it sends the first load, so the loaded words are final.
-Result<void> Allocator::reload_reservation() {
-  for (uint32_t slot = 0; slot < slot_limit_; ++slot) set_slot(slot, 0);
-  TRY(load_reservation());
+// After a commit with an unknown outcome, the mirrored words may differ from the pool. The
+// connection resolves that commit before it sends the first load, so the loaded words are final.
+Result<void> Allocator::reload_after_abandoned_commit() {
+  if (!txn_.has_abandoned_commit()) return {};
+  for (const PartitionIndex partition : staged_partitions_)
+    TRY(get_partition(partition).reload_reservation());
   txn_.clear_abandoned_commit();
   return {};
 }
 
-void Allocator::set_slot(uint32_t slot, uint64_t value) {
-  const auto old_units = Reservation::decode(values_[slot]);
-  const auto new_units = Reservation::decode(value);
-  held_counts_[old_units.heap] -= std::popcount(old_units.mask);
-  held_counts_[new_units.heap] += std::popcount(new_units.mask);
-  used_slot_count_ += int{value != 0} - int{values_[slot] != 0};
-  values_[slot] = value;
-  slot_limit_ = std::max(slot_limit_, slot + 1);
-  if (!is_changed_[slot]) changed_slots_.push_back(slot);
-  is_changed_[slot] = true;
+Result<void> Allocator::begin_run() {
+  for (const PartitionIndex partition : active_partitions_)
+    partitions_[to_integer(partition)]->clear_exhausted_heaps();
+  TRY(reload_after_abandoned_commit());
+  TRY(return_surplus());
+  for (const PartitionIndex partition : std::exchange(active_partitions_, {}))
+    partitions_[to_integer(partition)]->clear_expected_units();
+  return {};
 }
 
 Result<void> Allocator::begin_attempt() {
   end_attempt(false);
-  needs_reload_ = txn_.take_rollback() || needs_reload_;
-  if (!needs_reload_) return {};
-  // A rollback keeps the values of the reservation words but changes their transaction IDs, which
-  // the next CAS must expect. They are loaded into a copy, so that a failed load leaves `words_`
-  // clean.
-  std::vector<Word> words(staged_limit_);
-  TRY(load_words(txn_.get_connection(), layout_.get_reservation_word(worker_, 0), words));
-  if (!std::ranges::equal(words, std::span(words_).first(words.size()), {}, &Word::value,
-                          &Word::value)) {
-    // Only this worker changes the values, so they are damaged. End the incarnation: the host joins
-    // again, and the recovery of this record reports the damage.
-    txn_.get_connection().get_pool_context().is_fenced = true;
-    return request_retry(RetryReason::kFenced);
+  if (txn_.take_rollback()) stale_partitions_ = stale_partitions_ | staged_partitions_;
+  for (const PartitionIndex partition : PartitionSet(stale_partitions_)) {
+    TRY(partitions_[to_integer(partition)]->reload_transaction_ids());
+    stale_partitions_ = stale_partitions_ - PartitionSet::make(partition);
   }
-  std::ranges::copy(words, words_.begin());
-  needs_reload_ = false;
+  return {};
+}
+
+Result<void> Allocator::stage_reservations() {
+  staged_partitions_ = {};
+  for (const PartitionIndex partition : active_partitions_) {
+    if (TRY(partitions_[to_integer(partition)]->stage_reservation()))
+      staged_partitions_.insert(partition);
+  }
   return {};
 }
 
 void Allocator::end_attempt(bool is_committed) {
-  for (const uint32_t slot : changed_slots_) {
-    if (is_committed) {
-      words_[slot] =
-          make_word(add_check_code(values_[slot]), txn_.get_transaction_id(), WordState::kClean);
-    } else {
-      set_slot(slot, remove_check_code(words_[slot].value));
-    }
-    is_changed_[slot] = false;
-  }
-  changed_slots_.clear();
-  freed_.clear();
-  while (slot_limit_ > 0 && values_[slot_limit_ - 1] == 0) --slot_limit_;
-}
-
-Result<void> Allocator::stage_reservation() {
-  for (const Reservation& units : freed_) {
-    const uint32_t slot = TRY(add_units(units));
-    // Allocate the next record from the same slot. It is then still in the CPU cache, and the next
-    // transaction writes one reservation word instead of two.
-    if (units.heap == Heap::kRecord) current_slots_[Heap::kRecord] = slot;
-  }
-  const auto loses_blocks = [this](uint32_t slot) {
-    const Reservation before = Reservation::decode(remove_check_code(words_[slot].value));
-    const Reservation after = Reservation::decode(values_[slot]);
-    const bool has_same_word =
-        after.heap == before.heap && after.bitmap_index == before.bitmap_index;
-    return before.heap == Heap::kData && (before.mask & ~(has_same_word ? after.mask : 0)) != 0;
-  };
-  // An abandoned write may still reach these blocks.
-  if (txn_.get_connection().has_abandoned_writes() &&
-      std::ranges::any_of(changed_slots_, loses_blocks)) {
-    TRY(txn_.get_connection().resolve_data_writes());
-  }
-  staged_limit_ = slot_limit_;
-  for (const uint32_t slot : changed_slots_) {
-    txn_.store_private(layout_.get_reservation_word(worker_, slot), words_[slot],
-                       add_check_code(values_[slot]));
-  }
-  if (changed_slots_.size() > kMaxTransactionWords / 2 &&
-      txn_.get_write_set_size() > kMaxTransactionWords) {
-    return make_error(ENOSPC, "the free blocks are too scattered for one transaction");
-  }
-  return {};
-}
-
-// Merges `units` into the reservation slot of the same bitmap word, or else takes an empty slot.
-// Returns that slot.
-Result<uint32_t> Allocator::add_units(const Reservation& units) {
-  const uint64_t value = units.encode();
-  const auto has_same_word = [value](uint64_t other) {
-    return (other ^ value) >> kUnitsPerBitmapWord == 0 && other != 0;
-  };
-  const auto values = std::span(values_).first(slot_limit_);
-  uint32_t slot = current_slots_[units.heap];
-  if (!has_same_word(values_[slot]))
-    slot = std::find_if(values.begin(), values.end(), has_same_word) - values.begin();
-  if (slot < slot_limit_) {
-    if ((values_[slot] & units.mask) != 0) {
-      return make_corruption_error("a {} of bitmap word {} has two owners", kHeapNames[units.heap],
-                                   units.bitmap_index);
-    }
-    set_slot(slot, values_[slot] | units.mask);
-    return slot;
-  }
-  // Prefer a slot that this attempt has emptied: its word is already in the write set.
-  const auto written_slot =
-      std::ranges::find_if(changed_slots_, [this](uint32_t index) { return values_[index] == 0; });
-  const uint32_t empty_slot = written_slot != changed_slots_.end()
-                                  ? *written_slot
-                                  : std::ranges::find(values, 0U) - values.begin();
-  if (empty_slot == kReservationSlotCount) {
-    return make_error(EIO, "a transaction needs more than {} reservations", kReservationSlotCount);
-  }
-  set_slot(empty_slot, value);
-  return empty_slot;
-}
-
-Result<void> Allocator::require(Heap heap, uint32_t count, Priority priority) {
-  const uint32_t required_count =
-      count + (priority == Priority::kNormal ? kEmergencyUnitCounts[heap] : 0);
-  if (held_counts_[heap] >= required_count) return {};
-  if (is_exhausted_[heap]) {
-    txn_.get_connection().add_count(kNoSpaceCounters[heap]);
-    return make_error(ENOSPC, "the pool has no free {}", kHeapNames[heap]);
-  }
-  exhausted_heap_ = heap;
-  missing_unit_count_ = required_count - held_counts_[heap];
-  return request_retry(RetryReason::kReservationEmpty);
-}
-
-void Allocator::expect_units(Heap heap, uint64_t count) {
-  if (is_nearly_full_[heap]) return;
-  expected_counts_[heap] = std::min(count, layout_.get_unit_count(heap) / kExpectedFraction);
-}
-
-Result<bool> Allocator::try_require(Heap heap, uint32_t count) {
-  if (is_exhausted_[heap]) return false;
-  TRY(require(heap, count, Priority::kNormal));
-  return true;
-}
-
-// Returns a reservation slot with a unit of `heap`. Requires that one exists.
-uint32_t Allocator::find_slot(Heap heap) {
-  uint32_t& slot = current_slots_[heap];
-  while (values_[slot] == 0 || Reservation::decode(values_[slot]).heap != heap) {
-    slot = slot + 1 < slot_limit_ ? slot + 1 : 0;
-  }
-  return slot;
-}
-
-void Allocator::select_best_fit(Heap heap, uint32_t count) {
-  const auto current_units = Reservation::decode(values_[find_slot(heap)]);
-  if (static_cast<uint32_t>(std::popcount(current_units.mask)) >= count) return;
-  uint32_t best_cost = UINT32_MAX;
-  for (uint32_t slot = 0; slot < slot_limit_; ++slot) {
-    const auto units = Reservation::decode(values_[slot]);
-    const uint32_t size = std::popcount(units.mask);
-    const uint32_t cost = size >= count ? size : 2 * kUnitsPerBitmapWord + 1 - size;
-    if (size == 0 || units.heap != heap || cost >= best_cost) continue;
-    best_cost = cost;
-    current_slots_[heap] = slot;
-  }
-}
-
-UnitRange Allocator::take_range(Heap heap, uint32_t max_count) {
-  const uint32_t slot = find_slot(heap);
-  auto units = Reservation::decode(values_[slot]);
-  const int first_bit = std::countr_zero(units.mask);
-  const auto count = std::min<uint32_t>(std::countr_one(units.mask >> first_bit), max_count);
-  units.mask &= ~(make_mask(count) << first_bit);
-  allocated_counts_[heap] += count;
-  set_slot(slot, units.encode());
-  return {uint64_t{units.bitmap_index} * kUnitsPerBitmapWord + first_bit, count};
-}
-
-Result<uint64_t> Allocator::allocate_unit(Heap heap, Priority priority) {
-  TRY(require(heap, 1, priority));
-  return take_range(heap, 1).first_unit;
-}
-
-std::optional<uint64_t> Allocator::get_next_unit(Heap heap) {
-  if (held_counts_[heap] == 0) return std::nullopt;
-  const auto units = Reservation::decode(values_[find_slot(heap)]);
-  return uint64_t{units.bitmap_index} * kUnitsPerBitmapWord + std::countr_zero(units.mask);
+  for (const PartitionIndex partition : active_partitions_)
+    partitions_[to_integer(partition)]->end_attempt(is_committed);
 }
 
 Result<void> Allocator::free_range(Heap heap, uint64_t first_unit, uint64_t count) {
-  const uint64_t end_unit = first_unit + count;
-  if (end_unit > layout_.get_unit_count(heap)) {
-    return make_corruption_error("{} {} is outside its heap", kHeapNames[heap], end_unit - 1);
+  const Layout& layout = txn_.get_layout();
+  const PartitionIndex partition = layout.get_partition(heap, first_unit);
+  if (to_integer(partition) >= layout.get_partition_count() ||
+      first_unit + count >
+          layout.get_first_unit(heap, partition) + layout.get_partition_capacity(heap)) {
+    return make_corruption_error("{} {} is outside its heap", kHeapNames[heap],
+                                 first_unit + count - 1);
   }
-  for (uint64_t unit = first_unit; unit < end_unit;) {
-    const uint32_t first_bit = unit % kUnitsPerBitmapWord;
-    const auto bit_count = std::min<uint64_t>(end_unit - unit, kUnitsPerBitmapWord - first_bit);
-    const Reservation units{heap, static_cast<uint32_t>(unit / kUnitsPerBitmapWord),
-                            static_cast<uint32_t>(make_mask(bit_count) << first_bit)};
-    // An overlap is a double free. Merging would hide it, so it gets an element of its own, for
-    // which add_units() fails with EIO.
-    if (!freed_.empty() && freed_.back().heap == heap &&
-        freed_.back().bitmap_index == units.bitmap_index &&
-        (freed_.back().mask & units.mask) == 0) {
-      freed_.back().mask |= units.mask;
-    } else {
-      freed_.push_back(units);
-    }
-    unit += bit_count;
-  }
+  get_partition(partition).free_range(heap, first_unit, count);
   return {};
+}
+
+size_t Allocator::get_freed_slot_count() const {
+  size_t count = 0;
+  for (const PartitionIndex partition : active_partitions_)
+    count += partitions_[to_integer(partition)]->get_freed_slot_count();
+  return count;
 }
 
 uint64_t Allocator::count_freed_units(Heap heap) const {
   uint64_t count = 0;
-  for (const Reservation& units : freed_)
-    count += units.heap == heap ? std::popcount(units.mask) : 0;
+  for (const PartitionIndex partition : active_partitions_)
+    count += partitions_[to_integer(partition)]->count_freed_units(heap);
   return count;
 }
 
-Result<RecordReference> Allocator::write_record(std::span<const std::byte> bytes, Priority priority,
-                                                Heap heap) {
-  // A deletion that shrinks a record to kSmallRecordSize frees a block but takes a record, and so
-  // can use up the emergency records. The record then goes into a block (R8).
-  if (priority == Priority::kEmergency && held_counts_[heap] == 0 && is_exhausted_[heap]) {
-    heap = Heap::kData;
+HeapSet Allocator::get_exhausted_heaps() const {
+  HeapSet heaps;
+  for (const PartitionIndex partition : active_partitions_) {
+    for (const Heap heap : kHeaps)
+      heaps[heap] |= partitions_[to_integer(partition)]->get_exhausted_heaps()[heap];
   }
-  const uint64_t unit = TRY(allocate_unit(heap, priority));
-  txn_.stage_write(layout_.get_unit(heap, unit), bytes);
-  return RecordReference(heap, unit, bytes.size());
+  return heaps;
+}
+
+PartitionSet Allocator::get_exhausted_partitions() const {
+  PartitionSet partitions;
+  for (const PartitionIndex partition : active_partitions_) {
+    if (partitions_[to_integer(partition)]->get_exhausted_heaps().values != HeapSet{}.values)
+      partitions.insert(partition);
+  }
+  return partitions;
+}
+
+Result<void> Allocator::adjust_reservation() {
+  if (txn_.has_abandoned_commit()) return {};
+  for (const PartitionIndex partition : used_partitions_)
+    TRY(get_partition(partition).adjust_reservation());
+  return {};
+}
+
+bool Allocator::has_returnable_units(const HeapSet& heaps) const {
+  for (const PartitionIndex partition : used_partitions_) {
+    if (partitions_[to_integer(partition)]->has_returnable_units(heaps)) return true;
+  }
+  return txn_.has_abandoned_commit();
+}
+
+Result<void> Allocator::return_surplus() {
+  for (const PartitionIndex partition : PartitionSet(active_partitions_))
+    TRY(partitions_[to_integer(partition)]->return_surplus());
+  return {};
+}
+
+Result<void> Allocator::return_reservation(const HeapSet& heaps) {
+  for (const PartitionIndex partition : used_partitions_)
+    TRY(get_partition(partition).return_reservation(heaps));
+  return {};
 }
 
 }  // namespace poolfs

@@ -39,41 +39,73 @@ uint32_t select_low_bits(uint32_t mask, uint32_t count) {
 
 }  // namespace
 
-Result<PerHeap<Usage>> load_heap_usage(ReconnectingConnection& connection) {
+Result<std::vector<PerHeap<Usage>>> load_partition_usage(ReconnectingConnection& connection,
+                                                         PartitionSet partitions) {
   const Layout& layout = connection.get_layout();
-  std::vector<Word> words(layout.get_worker_count() * kHeaps.size());
-  auto loads = make_worker_loads(
-      words, [&](WorkerIndex worker) { return layout.get_usage_word(worker, Heap{}); },
-      kHeaps.size());
-  TRY(load_batch_or_damage(connection, loads));
-  PerHeap<Usage> usage;
-  for (const Heap heap : kHeaps) {
-    uint64_t sum = 0;
-    for (auto index = static_cast<size_t>(heap); index < words.size(); index += kHeaps.size()) {
-      sum += words[index].value;
+  const size_t word_count =
+      (layout.is_partitioned() ? kUsageLineCount : layout.get_worker_count()) * kHeaps.size();
+  std::vector<Word> words(word_count * partitions.size());
+  std::vector<PoolOperation> loads;
+  if (layout.is_partitioned()) {
+    for (const PartitionIndex partition : partitions) {
+      loads.push_back(PoolOperation::make_load(
+          layout.get_usage_lines(partition),
+          std::span(words).subspan(loads.size() * word_count, word_count)));
     }
-    // The usage words are loaded one after another. If units move between two workers meanwhile,
-    // the sum can be negative or exceed the capacity.
-    const auto capacity = static_cast<int64_t>(layout.get_unit_count(heap));
-    usage[heap] = {layout.get_unit_count(heap), static_cast<uint64_t>(std::clamp<int64_t>(
-                                                    static_cast<int64_t>(sum), 0, capacity))};
+  } else {
+    loads = make_worker_loads(
+        words, [&](WorkerIndex worker) { return layout.get_usage_word(worker, Heap{}); },
+        kHeaps.size());
   }
-  return usage;
+  TRY(load_batch_or_damage(connection, loads));
+  std::vector<PerHeap<Usage>> usages(partitions.size());
+  for (size_t index = 0; index < words.size(); ++index)
+    usages[index / word_count].values[index % kHeaps.size()].used += words[index].value;
+  for (PerHeap<Usage>& usage : usages) {
+    for (const Heap heap : kHeaps) {
+      // The usage words are loaded one after another. If units move between two workers meanwhile,
+      // the sum can be negative or exceed the capacity.
+      usage[heap].capacity = layout.get_partition_capacity(heap);
+      usage[heap].used = std::clamp<int64_t>(static_cast<int64_t>(usage[heap].used), 0,
+                                             static_cast<int64_t>(usage[heap].capacity));
+    }
+  }
+  return usages;
 }
 
-Result<void> Allocator::add_usage(Heap heap, int64_t unit_count) {
-  const PoolOffset address = layout_.get_usage_word(worker_, heap);
+Result<PerHeap<Usage>> load_heap_usage(ReconnectingConnection& connection) {
+  PerHeap<Usage> total;
+  for (const PerHeap<Usage>& usage :
+       TRY(load_partition_usage(connection, connection.get_layout().get_partitions()))) {
+    for (const Heap heap : kHeaps) {
+      total[heap].capacity += usage[heap].capacity;
+      total[heap].used += usage[heap].used;
+    }
+  }
+  return total;
+}
+
+// In a partitioned pool, other workers change them too.
+void PartitionAllocator::prefetch_usage_words(Heap first_heap, uint32_t count) {
+  const PoolOffset address = layout_.get_usage_word(area_, first_heap);
+  layout_.is_partitioned() ? txn_.refresh(address, count) : txn_.prefetch(address, count);
+}
+
+Result<void> PartitionAllocator::add_usage(Heap heap, int64_t unit_count) {
+  const PoolOffset address = layout_.get_usage_word(area_, heap);
   return txn_.store(address, TRY(txn_.load(address)) + unit_count);
 }
 
 // Takes free units from the `word_count` bitmap words at the cursor, and moves the cursor on.
-Result<void> Allocator::take_from_bitmap(Heap heap, uint32_t required_count, uint64_t word_count) {
-  uint64_t first_index = cursors_[heap].value_or(0);
+Result<void> PartitionAllocator::take_from_bitmap(Heap heap, uint32_t required_count,
+                                                  uint64_t word_count) {
+  const uint64_t base_index = layout_.get_first_unit(heap, partition_) / kUnitsPerBitmapWord;
+  uint64_t first_index = base_index + cursors_[heap].value_or(0);
   const uint64_t end_index =
-      std::min(first_index + word_count, layout_.get_bitmap_word_count(heap));
+      std::min(first_index + word_count, base_index + get_bitmap_word_count(heap));
   std::vector<Word> words;
   const auto take_units = [&]() -> Result<uint64_t> {
-    txn_.prefetch(layout_.get_usage_word(worker_, heap));
+    prefetch_usage_words(heap, 1);
     const auto load = PoolOperation::make_load(layout_.get_bitmap_word(heap, first_index), words);
     TRY(txn_.execute_loads({&load, 1}));
     for (size_t index = 0; index < words.size(); ++index) {
@@ -97,20 +129,20 @@ Result<void> Allocator::take_from_bitmap(Heap heap, uint32_t required_count, uin
   };
   do {
     words.resize(end_index - first_index);
-    first_index += TRY(run_with_reservation(take_units));
+    first_index += TRY(owner_.run_with_reservations(take_units));
   } while (first_index < end_index && held_counts_[heap] < required_count);
-  cursors_[heap] = first_index % layout_.get_bitmap_word_count(heap);
+  cursors_[heap] = (first_index - base_index) % get_bitmap_word_count(heap);
   return {};
 }
 
 // Free units are spread over a heap in use, so a few random probes find some unless it is nearly
 // full. Only then is the whole bitmap scanned.
-Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
+Result<void> PartitionAllocator::refill(Heap heap, uint32_t missing_count) {
   const uint32_t required_count = held_counts_[heap] + missing_count;
-  const uint64_t bitmap_word_count = layout_.get_bitmap_word_count(heap);
+  const uint64_t bitmap_word_count = get_bitmap_word_count(heap);
   ReconnectingConnection& connection = txn_.get_connection();
   for (int failed_count = 0;
-       failed_count < kRandomProbeCount && (skips_full_scan_ || !is_nearly_full_[heap]);) {
+       failed_count < kRandomProbeCount && (owner_.skips_full_scan_ || !is_nearly_full_[heap]);) {
     if (!cursors_[heap]) cursors_[heap] = connection.generate_random() % bitmap_word_count;
     const uint32_t previous_count = held_counts_[heap];
     TRY(take_from_bitmap(heap, required_count, kProbeWordCount));
@@ -122,11 +154,12 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
     failed_count += has_failed ? 1 : 0;
   }
 
-  if (skips_full_scan_) {
+  if (owner_.skips_full_scan_) {
     is_exhausted_[heap] = true;
     return {};
   }
-  const Usage usage = TRY(load_heap_usage(connection))[heap];
+  const Usage usage =
+      TRY(load_partition_usage(connection, PartitionSet::make(partition_))).front()[heap];
   const uint64_t free_count = usage.capacity - usage.used;
   is_nearly_full_[heap] = free_count <= usage.capacity / kNearlyFullDivisor;
   if (free_count >= required_count - held_counts_[heap]) {
@@ -143,12 +176,14 @@ Result<void> Allocator::refill(Heap heap, uint32_t missing_count) {
   return {};
 }
 
-Result<void> Allocator::fill_emergency_reserve() {
+Result<void> PartitionAllocator::fill_emergency_reserve() {
+  is_loaded_ = true;  // It is empty.
+  const uint32_t worker = static_cast<uint32_t>(area_) % layout_.get_worker_count();
   for (const Heap heap : kHeaps) {
     // Packing the reserves at the start of each heap leaves the rest in one piece.
     const uint32_t count = kEmergencyUnitCounts[heap];
     const uint32_t batch_size = std::exchange(batch_sizes_[heap], 1);
-    cursors_[heap] = uint64_t{count} * static_cast<uint32_t>(worker_) / kUnitsPerBitmapWord;
+    cursors_[heap] = uint64_t{count} * worker / kUnitsPerBitmapWord;
     if (count > 0) TRY(take_from_bitmap(heap, count, kProbeWordCount));
     batch_sizes_[heap] = batch_size;
   }
@@ -158,9 +193,8 @@ Result<void> Allocator::fill_emergency_reserve() {
 // Sets `batch_sizes_`, the units per refill, to four times the allocations since the previous call,
 // and lets it decay by 1/16 per call. The limit is the default size times the workers per host,
 // since a host's other workers are mostly idle.
-Result<void> Allocator::adjust_reservation() {
+Result<void> PartitionAllocator::adjust_reservation() {
   const PerHeap<uint32_t> allocated_counts = std::exchange(allocated_counts_, {});
-  if (txn_.has_abandoned_commit()) return {};
   for (const Heap heap : kHeaps) {
     const uint32_t min_size = min_batch_sizes_[heap];
     const uint32_t factor = is_nearly_full_[heap] ? 1 : layout_.get_geometry().workers_per_host;
@@ -172,16 +206,16 @@ Result<void> Allocator::adjust_reservation() {
   for (const Heap heap : kHeaps) {
     if (allocated_counts[heap] > 0 && !is_nearly_full_[heap] &&
         2 * count_available_units(heap) < batch_sizes_[heap]) {
-      const bool skipped_full_scan = std::exchange(skips_full_scan_, true);
+      const bool skipped_full_scan = std::exchange(owner_.skips_full_scan_, true);
       const Result<void> result = refill(heap, 1);
-      skips_full_scan_ = skipped_full_scan;
+      owner_.skips_full_scan_ = skipped_full_scan;
       TRY(result);
     }
   }
   return {};
 }
 
-bool Allocator::has_surplus(uint32_t slot_margin) const {
+bool PartitionAllocator::has_surplus(uint32_t slot_margin) const {
   return used_slot_count_ + slot_margin > kMaxUsedSlots ||
          std::ranges::any_of(kHeaps, [this](Heap heap) {
            return held_counts_[heap] >
@@ -191,7 +225,7 @@ bool Allocator::has_surplus(uint32_t slot_margin) const {
 
 // A return of blocks would wait for an abandoned write. It is deferred unless their slots are
 // needed.
-HeapSet Allocator::select_returned_heaps() const {
+HeapSet PartitionAllocator::select_returned_heaps() const {
   HeapSet heaps = kAllHeaps;
   heaps[Heap::kData] =
       used_slot_count_ > kMaxUsedSlots || !txn_.get_connection().has_abandoned_writes();
@@ -199,7 +233,7 @@ HeapSet Allocator::select_returned_heaps() const {
 }
 
 // Returns pairs of a slot and the mask to return from it. The densest slots are kept.
-std::vector<std::pair<uint32_t, uint32_t>> Allocator::select_surplus(
+std::vector<std::pair<uint32_t, uint32_t>> PartitionAllocator::select_surplus(
     const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps) const {
   std::vector<std::pair<uint32_t, uint32_t>> slots;
   for (uint32_t slot = 0; slot < slot_limit_; ++slot) {
@@ -222,15 +256,16 @@ std::vector<std::pair<uint32_t, uint32_t>> Allocator::select_surplus(
   return slots;
 }
 
-Result<void> Allocator::return_units(const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps) {
-  if (txn_.has_abandoned_commit()) TRY(reload_reservation());
-  if (keeps_surplus_) return {};
+Result<void> PartitionAllocator::return_units(const PerHeap<uint32_t>& kept_counts,
+                                              const HeapSet& heaps) {
+  TRY(owner_.reload_after_abandoned_commit());
+  if (owner_.keeps_surplus_) return {};
   const auto surplus = select_surplus(kept_counts, heaps);
   for (size_t start = 0; start < surplus.size(); start += kMaxReturnedSlots) {
     const auto part =
         std::span(surplus).subspan(start, std::min(surplus.size() - start, kMaxReturnedSlots));
-    TRY(run_with_reservation([&]() -> Result<void> {
-      txn_.prefetch(layout_.get_usage_word(worker_, Heap{}), kHeaps.size());
+    TRY(owner_.run_with_reservations([&]() -> Result<void> {
+      prefetch_usage_words(Heap{}, kHeaps.size());
       for (const auto& [slot, mask] : part) {
         const auto units = Reservation::decode(values_[slot]);
         txn_.refresh(layout_.get_bitmap_word(units.heap, units.bitmap_index));

@@ -14,6 +14,7 @@ struct FormatOptions {
   uint32_t member_count = 1;    // The memory servers over which the data heap is striped.
   bool is_zero_filled = false;  // True for a new file: formatting then skips clearing the words.
   bool has_checksums = true;
+  uint32_t partition_count = 1;  // Excludes a `member_count` above 1.
 
   // Tests shrink these, to reach overflow, reuse and exhaustion quickly.
   uint32_t workers_per_host = 0;
@@ -21,8 +22,9 @@ struct FormatOptions {
   uint32_t removal_log_capacity = 0;  // At least 2.
   uint32_t fingerprint_bits = 0;      // 1 to 19.
   uint32_t extent_fanout = 0;         // 4 to 240.
-  uint64_t bucket_count = 0;          // 15 slots each; at least 2.
-  uint64_t record_count = 0;          // Each heap size is rounded up to a multiple of 32.
+  // In a partitioned pool, the next five counts are those of each partition.
+  uint64_t bucket_count = 0;  // 15 slots each; at least 2.
+  uint64_t record_count = 0;  // Each heap size is rounded up to a multiple of 32.
   uint64_t word_line_count = 0;
   uint64_t listing_page_count = 0;
   uint64_t data_block_count = 0;
@@ -30,6 +32,8 @@ struct FormatOptions {
   uint32_t stripe_size = 128 << 10;
   // From this member count on, member 0 holds no file data, which would delay every operation.
   uint32_t min_count_for_metadata_member = 5;
+  // Makes most operations of a partitioned pool involve several partitions.
+  bool places_inodes_at_random = false;
 };
 
 }  // namespace poolfs

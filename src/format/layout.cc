@@ -15,6 +15,9 @@ constexpr uint64_t kMaxWorkerCount = (1 << 14) - 1;
 constexpr uint64_t kMinDataBlocks = 64;
 // Two entries per file: the table and the records outlast the data down to 8 KiB per file.
 constexpr uint64_t kPoolBytesPerEntry = 4096;
+constexpr uint64_t kBucketsPerReclaimWord = kSlotsPerReclaimWord / kWordsPerBucket;
+// The bitmap and the checksums of a partitioned pool suffice for this multiple of its data blocks.
+constexpr uint64_t kMaxGrowthFactor = 8;
 
 Result<void> check_range(const char* name, uint64_t value, uint64_t minimum, uint64_t maximum) {
   if (value >= minimum && value <= maximum) return {};
@@ -46,6 +49,22 @@ Result<void> check_ranges(const Geometry& geometry) {
   return {};
 }
 
+Result<void> check_partitions(const Geometry& geometry, const PartitionGeometry& partitions) {
+  TRY(check_range("the partition count", partitions.count, 2, kMaxPartitionCount));
+  TRY(check_range("the data block count of a partition", partitions.data_block_count, 1,
+                  geometry.unit_counts[Heap::kData] / partitions.count));
+  const auto has_whole_words = [&](uint64_t unit_count) {
+    return unit_count % (uint64_t{partitions.count} * kUnitsPerBitmapWord) == 0;
+  };
+  if (!std::ranges::all_of(geometry.unit_counts.values, has_whole_words) ||
+      geometry.bucket_count % (partitions.count * kBucketsPerReclaimWord) != 0 ||
+      partitions.data_block_count % kUnitsPerBitmapWord != 0 || partitions.image_stripe_size == 0 ||
+      partitions.image_stripe_size % kBlockSize != 0) {
+    return make_error(EINVAL, "the regions cannot be divided into {} partitions", partitions.count);
+  }
+  return {};
+}
+
 template <typename T>
 T choose_count(T requested, uint64_t default_count) {
   return requested != 0 ? requested : static_cast<T>(default_count);
@@ -56,11 +75,21 @@ T choose_count(T requested, uint64_t default_count) {
 Layout::Layout(const Geometry& geometry, LayoutFeatures features)
     : geometry_(geometry),
       features_(features),
+      partition_count_(std::max<uint32_t>(features.partitions.count, 1)),
+      partition_bucket_count_(geometry.bucket_count / partition_count_),
       host_area_size_(round_up(kHostInfoSize + geometry.hazard_slots_per_host * sizeof(InodeNumber),
                                kUnitSizes[Heap::kLine])),
       words_per_worker_(round_up(
           kWorkerHeaderWords + kReservationSlotCount + uint64_t{2} * geometry.removal_log_capacity,
           kWordsPerLine)) {
+  for (const Heap heap : kHeaps)
+    partition_unit_counts_[heap] = get_unit_count(heap) / partition_count_;
+  is_partitioned() ? append_partitioned_regions() : append_regions();
+}
+
+void Layout::append_regions() {
+  const Geometry& geometry = geometry_;
+  const LayoutFeatures& features = features_;
   const auto append_region = [this](uint64_t size, uint64_t alignment = kUnitSizes[Heap::kPage]) {
     const PoolOffset start{round_up(to_integer(end_), alignment)};
     end_ = start + size;
@@ -91,8 +120,57 @@ Layout::Layout(const Geometry& geometry, LayoutFeatures features)
   if (features.is_striped) append_heap(Heap::kData);
 }
 
+// The regions follow each other without gaps, except for the alignment of the records and blocks.
+void Layout::append_partitioned_regions() {
+  PartitionMap& map = partition_map_;
+  map.partition_count = partition_count_;
+  const auto append_stripes = [&](uint64_t size, uint64_t stripe_size, uint64_t alignment) {
+    const PoolOffset start{round_up(to_integer(end_), alignment)};
+    const PoolOffset member_offset{round_up(map.member_size, std::max<uint64_t>(alignment, 256))};
+    end_ = start + size;
+    if (size == 0) return start;
+    map.regions.at(map.region_count++) = {{start, size}, member_offset, stripe_size};
+    map.member_size =
+        to_integer(member_offset) + divide_up(size, stripe_size * partition_count_) * stripe_size;
+    return start;
+  };
+  const auto append_region = [&](uint64_t size_per_partition, uint64_t alignment = kWordSize) {
+    return append_stripes(size_per_partition * partition_count_, size_per_partition, alignment);
+  };
+  const auto append_heap = [&](Heap heap, uint64_t alignment) {
+    heaps_[heap] = append_region(partition_unit_counts_[heap] * kUnitSizes[heap], alignment);
+  };
+  const uint64_t host_count = geometry_.max_hosts;
+  const uint64_t worker_count = get_worker_count();
+  const uint64_t table_word_count = partition_bucket_count_ * kWordsPerBucket;
+  append_stripes(kSuperblockSize, kSuperblockSize, kBlockSize);
+  append_stripes(round_up(geometry_.image_size, kBlockSize), features_.partitions.image_stripe_size,
+                 kBlockSize);
+  append_heap(Heap::kRecord, kBlockSize);
+  host_areas_ = append_region(host_count * host_area_size_);
+  heartbeats_ = append_region(host_count * kWordSize);
+  descriptors_ = append_region(worker_count * kMaxTransactionWords * kDescriptorEntrySize);
+  global_words_ = append_region(kPartitionGlobalWordCount * kWordSize);
+  host_words_ = append_region(host_count * kWordSize * 2);
+  worker_words_ = append_region(worker_count * words_per_worker_ * kWordSize);
+  usage_lines_ = append_region(uint64_t{kUsageLineCount} * kUnitSizes[Heap::kLine]);
+  for (const Heap heap : kHeaps) {
+    bitmaps_[heap] = append_region(partition_unit_counts_[heap] / kUnitsPerBitmapWord * kWordSize);
+  }
+  reclaim_bitmap_ = append_region(table_word_count / kSlotsPerReclaimWord * kWordSize);
+  append_heap(Heap::kLine, kWordSize);
+  append_heap(Heap::kPage, kWordSize);
+  table_ = append_region(table_word_count * kWordSize);
+  words_end_ = end_;
+  if (has_checksums()) append_region(partition_unit_counts_[Heap::kData] * kBlockChecksumSize);
+  append_heap(Heap::kData, kBlockSize);
+  map.member_size -=
+      (partition_unit_counts_[Heap::kData] - get_partition_capacity(Heap::kData)) * kBlockSize;
+}
+
 Result<Layout> Layout::compute(const Geometry& geometry, LayoutFeatures features) {
   TRY(check_ranges(geometry));
+  if (features.partitions.count != 0) TRY(check_partitions(geometry, features.partitions));
   const uint64_t size = compute_size(geometry, features);
   if (size > geometry.pool_size) {
     return make_error(ENOSPC,
@@ -121,8 +199,9 @@ Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options)
   geometry.max_hosts =
       choose_count(options.max_hosts, std::clamp<uint64_t>(overlay_size / (32 * kMiB), 8, 256));
   const uint64_t size_per_host = overlay_size / geometry.max_hosts;
-  geometry.workers_per_host = choose_count(options.workers_per_host,
-                                           std::clamp<uint64_t>(size_per_host / (4 * kMiB), 2, 8));
+  const uint64_t max_workers = std::clamp<uint64_t>(kMaxWorkerCount / geometry.max_hosts, 2, 8);
+  geometry.workers_per_host = choose_count(
+      options.workers_per_host, std::clamp<uint64_t>(size_per_host / (4 * kMiB), 2, max_workers));
   geometry.hazard_slots_per_host = choose_count(
       options.hazard_slots_per_host, std::clamp<uint64_t>(size_per_host / 2048, 4096, 1 << 18));
   const uint64_t worker_count = uint64_t{geometry.max_hosts} * geometry.workers_per_host;
@@ -155,6 +234,68 @@ Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options)
     geometry.unit_counts[Heap::kData] +=
         usable_size / (kUnitsPerBitmapWord * size_per_block + kWordSize) * kUnitsPerBitmapWord;
   }
+  return geometry;
+}
+
+// Plans one partition like a pool of its own, and multiplies its counts.
+Result<Geometry> plan_partitioned_geometry(uint64_t pool_size, const FormatOptions& options,
+                                           PartitionGeometry& partitions) {
+  const uint32_t count = options.partition_count;
+  TRY(check_range("the partition count", count, 2, kMaxPartitionCount));
+  TRY(check_range("the pool size", pool_size, kSuperblockSize, kMaxPoolSize));
+  TRY(check_range("the entry limit", options.max_entries, 0, kMaxEntries));
+  const uint64_t partition_size = pool_size / count / kBlockSize * kBlockSize;
+  const uint64_t image_size =
+      divide_up(options.image_size, uint64_t{options.stripe_size} * count) * options.stripe_size;
+  const uint64_t overlay_size = partition_size - std::min(partition_size, image_size);
+  FormatOptions partition_options = options;
+  partition_options.member_count = 1;
+  partition_options.image_size = image_size;
+  partition_options.max_entries = choose_count(
+      divide_up(options.max_entries, count),
+      std::clamp<uint64_t>(overlay_size / kPoolBytesPerEntry, 64, kMaxEntries * 15 / 16 / count));
+  // The host limit follows from the size of the whole pool, but each partition needs the areas.
+  partition_options.max_hosts = choose_count(
+      options.max_hosts,
+      std::clamp<uint64_t>(std::min(overlay_size * count / 32, overlay_size / 8) / kMiB, 8, 256));
+  partition_options.workers_per_host =
+      choose_count(options.workers_per_host,
+                   std::clamp<uint64_t>(
+                       overlay_size / partition_options.max_hosts / kMiB, 2,
+                       std::clamp<uint64_t>(kMaxWorkerCount / partition_options.max_hosts, 2, 8)));
+  auto result = plan_geometry(partition_size, partition_options);
+  if (!result && result.error().code == ENOSPC) {
+    return add_error_context(fmt::format("each of {} partitions", count), result.error());
+  }
+  Geometry geometry = TRY(std::move(result));
+
+  uint64_t block_count = geometry.unit_counts[Heap::kData];
+  const uint64_t free_range = (kMaxPoolSize - pool_size) / count / kBlockSize * 15 / 16;
+  const uint64_t added_count = std::min((kMaxGrowthFactor - 1) * block_count, free_range);
+  geometry.unit_counts[Heap::kData] += added_count / kUnitsPerBitmapWord * kUnitsPerBitmapWord;
+  for (uint64_t& unit_count : geometry.unit_counts.values) unit_count *= count;
+  geometry.bucket_count = round_up(geometry.bucket_count, kBucketsPerReclaimWord) * count;
+  geometry.pool_size = pool_size;
+  geometry.image_size = options.image_size;
+  partitions = {static_cast<uint16_t>(count), options.places_inodes_at_random, options.stripe_size,
+                block_count};
+  const auto get_features = [&] {
+    return LayoutFeatures{.has_checksums = options.has_checksums, .partitions = partitions};
+  };
+  if (options.data_block_count == 0) {
+    // One further block of each partition is left for the trailer of its file.
+    const uint64_t size = Layout::compute_size(geometry, get_features()) / count + kBlockSize;
+    const uint64_t excess_count = divide_up(size - std::min(size, partition_size), kBlockSize);
+    block_count -= std::min(round_up(excess_count, kUnitsPerBitmapWord), block_count);
+    partitions.data_block_count = block_count;
+  }
+  const uint64_t reserve_count =
+      uint64_t{geometry.max_hosts} * geometry.workers_per_host * kEmergencyUnitCounts[Heap::kData];
+  if (block_count <= reserve_count) {
+    return make_error(ENOSPC, "a pool of {} bytes is too small for {} partitions and {} hosts",
+                      pool_size, count, geometry.max_hosts);
+  }
+  TRY(Layout::compute(geometry, get_features()));
   return geometry;
 }
 

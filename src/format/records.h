@@ -42,8 +42,12 @@ struct EntryKey {
   RecordKind kind{};
   InodeNumber owner{};
   std::string_view name{};
+  std::optional<PartitionIndex> partition{};  // The default is the home of `owner`.
 
-  bool operator==(const EntryKey&) const = default;
+  // A record does not store its partition, so this ignores it.
+  bool operator==(const EntryKey& other) const {
+    return kind == other.kind && owner == other.owner && name == other.name;
+  }
 };
 inline constexpr size_t kKeyNameOffset = 32;
 

@@ -59,10 +59,15 @@ Superblock encode_superblock(const Geometry& geometry) {
 
 Result<Superblock> plan_superblock(uint64_t pool_size, const FormatOptions& options,
                                    uint64_t hash_seed) {
-  Geometry geometry = TRY(plan_geometry(pool_size, options));
+  PartitionGeometry partitions;
+  Geometry geometry =
+      TRY(options.partition_count == 1 ? plan_geometry(pool_size, options)
+                                       : plan_partitioned_geometry(pool_size, options, partitions));
   geometry.hash_seed = hash_seed;
   Superblock superblock = encode_superblock(geometry);
   if (options.has_checksums) superblock.features |= kChecksumFeature;
+  if (options.partition_count > 1) superblock.features |= kPartitionFeature;
+  superblock.partitions = partitions;
   if (options.member_count == 1) return make_member_superblock(superblock, 0);
   const bool has_metadata_member = options.member_count >= options.min_count_for_metadata_member;
   superblock.features |= kStripingFeature | (has_metadata_member ? kMetadataMemberFeature : 0);

@@ -33,13 +33,14 @@ inline constexpr uint64_t kMountMarkFeature = 512;
 inline constexpr uint64_t kPageSumsFeature = 1024;
 // The base image has a directory with kImageInodeTraversed, which version 1.1 would rename.
 inline constexpr uint64_t kTraversedDirectoryFeature = 2048;
+inline constexpr uint64_t kPartitionFeature = 16384;  // See Superblock::partitions.
 inline constexpr uint64_t kHostFeatures =
     kExtendedRecordsFeature | kPathGuardFeature | kMountMarkFeature;
 // The bits of Superblock::features that this program implements.
 inline constexpr uint64_t kSupportedFeatures =
     kStripingFeature | kReplicationFeature | kCheckedReplicaFeature | kMetadataMemberFeature |
     kPageSumsFeature | kHostFeatures | kChecksumFeature | kImageChecksumFileFeature |
-    kTraversedDirectoryFeature;
+    kTraversedDirectoryFeature | kPartitionFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };
@@ -57,11 +58,13 @@ struct Superblock {
   uint64_t features = 0;                     // A program must implement each bit that is set.
   MemberLabel label{};                       // Zero without kStripingFeature.
   std::array<char, 168> creation_options{};  // See admin/mkfs/creation_options.h.
-  std::array<uint64_t, 8> reserved{};        // For the parameters of features.
+  PartitionGeometry partitions{};            // Zero without kPartitionFeature.
+  std::array<uint64_t, 6> reserved{};        // For the parameters of features.
   // XXH3-64 of the preceding bytes, as they are once any upgrade is complete.
   uint64_t checksum = 0;
 
   bool is_striped() const { return (features & kStripingFeature) != 0; }
+  bool is_partitioned() const { return (features & kPartitionFeature) != 0; }
   bool is_replicated() const { return (features & kReplicationFeature) != 0; }
   // The size of the file that starts with this superblock: the pool, or one member of it.
   uint64_t get_file_size() const {
@@ -69,7 +72,8 @@ struct Superblock {
   }
   Result<Layout> compute_layout() const {
     return Layout::compute(geometry, {is_striped(), (features & kChecksumFeature) != 0,
-                                      (features & kImageChecksumFileFeature) != 0});
+                                      (features & kImageChecksumFileFeature) != 0,
+                                      is_partitioned() ? partitions : PartitionGeometry{}});
   }
   bool needs_upgrade() const {
     return format_version < kFormatVersion || upgrade_state != UpgradeState::kComplete;

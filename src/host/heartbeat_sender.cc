@@ -30,7 +30,7 @@ Result<void> HeartbeatSender::renew_lease(ReconnectingConnection& connection,
   }
   const auto store = PoolOperation::make_store(layout.get_heartbeat(host_.get_index()),
                                                clock_.get_heartbeat().encode(++beat_count_));
-  return hazards.clear_slots(connection, {store});
+  return hazards.clear_slots(connection, layout.get_partitions(), {store});
 }
 
 }  // namespace poolfs

@@ -103,12 +103,14 @@ Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, Ho
     if (support.error().code == EPROTONOSUPPORT) TRY(declare_dead(connection, index, incarnation));
     return tl::make_unexpected(support.error());
   }
+  TRY(copy_host_record(connection, index));
   auto host = std::make_unique<Host>(connection, index, incarnation, std::move(liveness_lock));
   auto heartbeat =
       PoolOperation::make_store(connection.get_layout().get_heartbeat(index),
                                 Heartbeat{.wall_time = environment.get_wall_time()}.encode(0));
   TRY(host->monitor_connection_.execute_private_writes({&heartbeat, 1}));
-  if (const auto damage = TRY(host->workers_.take_over_writers(host->monitor_connection_))) {
+  if (const auto damage = TRY(host->workers_.take_over_writers(
+          host->monitor_connection_, HostRecord::decode(word.value).state == HostState::kDead))) {
     log_damaged_record(connection, index, describe_error(*damage));
     TRY(host->leave());
     return make_error(EUCLEAN);
@@ -182,28 +184,42 @@ Result<bool> Host::recover(ReconnectingConnection& connection, HostIndex index,
 // the count 0, even after a crash.
 Result<void> Host::clear_hazards() {
   const Layout& layout = pool_context_.layout;
+  std::vector<Word> counts(layout.get_partition_count());
+  std::vector<PoolOperation> loads;
+  for (const PartitionIndex partition : layout.get_partitions()) {
+    loads.push_back(PoolOperation::make_load(layout.get_hazard_count_word(index_, partition),
+                                             {&counts[to_integer(partition)], 1}));
+  }
+  const auto is_cleared = [](const Word& count) { return count.value == 0 && is_clean(count); };
   while (true) {
-    const Word count =
-        TRY(load_word_or_damage(monitor_connection_, layout.get_hazard_count_word(index_)));
-    if (count.value == 0 && is_clean(count)) return {};
-    const std::vector<InodeNumber> zeros(
-        std::min<uint64_t>(count.value, layout.get_geometry().hazard_slots_per_host));
-    auto write = PoolOperation::make_write(layout.get_hazard_slot(index_, 0),
-                                           std::as_bytes(std::span(zeros)));
-    if (!zeros.empty()) TRY(monitor_connection_.execute_private_writes({&write, 1}));
-    TRY(swap_word(monitor_connection_, layout.get_hazard_count_word(index_), count, 0));
+    TRY(load_batch_or_damage(monitor_connection_, loads));
+    if (std::ranges::all_of(counts, is_cleared)) return {};
+    for (const PartitionIndex partition : layout.get_partitions()) {
+      const Word& count = counts[to_integer(partition)];
+      if (is_cleared(count)) continue;
+      const std::vector<InodeNumber> zeros(
+          std::min<uint64_t>(count.value, layout.get_geometry().hazard_slots_per_host));
+      auto write = PoolOperation::make_write(layout.get_hazard_slot(index_, 0, partition),
+                                             std::as_bytes(std::span(zeros)));
+      if (!zeros.empty()) TRY(monitor_connection_.execute_private_writes({&write, 1}));
+      TRY(swap_word(monitor_connection_, layout.get_hazard_count_word(index_, partition), count,
+                    0));
+    }
   }
 }
 
-Result<void> Host::raise_hazard_count(ReconnectingConnection& connection, uint32_t slot) {
+Result<void> Host::raise_hazard_count(ReconnectingConnection& connection, PartitionIndex partition,
+                                      uint32_t slot) {
   const Layout& layout = pool_context_.layout;
-  while (hazard_count_ <= slot) {
-    const Word count = TRY(load_word(connection, layout.get_hazard_count_word(index_)));
+  std::atomic<uint32_t>& known_count = hazard_counts_[to_integer(partition)];
+  while (known_count <= slot) {
+    const PoolOffset address = layout.get_hazard_count_word(index_, partition);
+    const Word count = TRY(load_word(connection, address));
     if (count.value > slot) {
-      hazard_count_ = static_cast<uint32_t>(std::min<uint64_t>(count.value, UINT32_MAX));
+      known_count = static_cast<uint32_t>(std::min<uint64_t>(count.value, UINT32_MAX));
       break;
     }
-    TRY(swap_word(connection, layout.get_hazard_count_word(index_), count,
+    TRY(swap_word(connection, address, count,
                   std::min(std::max(std::bit_ceil(slot + 1), kMinHazardCount),
                            layout.get_geometry().hazard_slots_per_host)));
   }
@@ -219,12 +235,21 @@ Result<void> Host::write_info(ReconnectingConnection& connection, std::string_vi
   return connection.execute_private_writes({&write, 1});
 }
 
+Result<void> Host::expire_own_record() {
+  const Word word = TRY(load_word(monitor_connection_, pool_context_.layout.get_host_word(index_)));
+  if (!pool_context_.confirm_membership(word)) return request_retry(RetryReason::kFenced);
+  TRY(change_host_state(monitor_connection_, index_, word, HostState::kExpired));
+  return {};
+}
+
 Result<void> Host::leave() {
   TRY(workers_.release_writers());
   monitor_connection_.exchange_stop_token(nullptr);
   TRY(clear_hazards());
   const PoolOffset address = pool_context_.layout.get_host_word(index_);
-  Result<void> result;
+  // Once the record is free, this incarnation can no longer update its copies.
+  Result<void> result =
+      pool_context_.layout.is_partitioned() ? expire_own_record() : Result<void>();
   while (result) {
     result = [&]() -> Result<void> {
       const Word word = TRY(load_word(monitor_connection_, address));

@@ -43,7 +43,8 @@ class Host {
 
   Result<void> write_info(ReconnectingConnection& connection, std::string_view description);
   // R9: makes reclaimers scan the hazard slots up to and including `slot`.
-  Result<void> raise_hazard_count(ReconnectingConnection& connection, uint32_t slot);
+  Result<void> raise_hazard_count(ReconnectingConnection& connection, PartitionIndex partition,
+                                  uint32_t slot);
 
  private:
   // Returns null if another process has claimed the record. If a worker is damaged, logs the cause,
@@ -51,6 +52,7 @@ class Host {
   static Result<std::unique_ptr<Host>> claim(ReconnectingConnection& connection, HostIndex index,
                                              const Word& word, std::string_view description);
   Result<void> clear_hazards();
+  Result<void> expire_own_record();
 
   const HostIndex index_;
   const std::string name_ = get_own_host_name();
@@ -60,7 +62,8 @@ class Host {
   PoolContext pool_context_;
   ReconnectingConnection monitor_connection_;
   WorkerSet workers_;
-  std::atomic<uint32_t> hazard_count_ = 0;  // At most the count in the pool.
+  // By partition. Each is at most the count in the pool.
+  std::array<std::atomic<uint32_t>, kMaxPartitionCount> hazard_counts_{};
 };
 
 }  // namespace poolfs

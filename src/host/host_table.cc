@@ -21,34 +21,103 @@ HostRecord decode_host_record(const Word& word) {
   return record;
 }
 
+namespace {
+
+// Returns loads of `words_per_host` words at `get_address(host)` for each host.
+std::vector<PoolOperation> make_home_loads(const Layout& layout, Word* words, size_t words_per_host,
+                                           const auto& get_address) {
+  std::vector<PoolOperation> loads;
+  for (const PartitionIndex partition : layout.get_partitions()) {
+    const uint32_t first_host = layout.get_first_home_host(partition);
+    const uint32_t end_host = layout.get_first_home_host(PartitionIndex{to_integer(partition) + 1});
+    if (first_host == end_host) continue;
+    loads.push_back(PoolOperation::make_load(
+        get_address(HostIndex{first_host}),
+        {words + first_host * words_per_host, (end_host - first_host) * words_per_host}));
+  }
+  return loads;
+}
+
+Result<bool> swap_host_record(ReconnectingConnection& connection, HostIndex host,
+                              const Word& expected, const HostRecord& record) {
+  const bool is_swapped = TRY(swap_word(connection, connection.get_layout().get_host_word(host),
+                                        expected, record.encode()));
+  TRY(copy_host_record(connection, host));
+  return is_swapped;
+}
+
+}  // namespace
+
 Result<std::vector<HostWords>> load_host_table(ReconnectingConnection& connection) {
+  const Layout& layout = connection.get_layout();
+  std::vector<HostWords> hosts(layout.get_geometry().max_hosts);
+  auto loads = make_home_loads(layout, reinterpret_cast<Word*>(hosts.data()), 2,
+                               [&](HostIndex host) { return layout.get_host_word(host); });
+  TRY(load_batch_or_damage(connection, loads));
+  return hosts;
+}
+
+Result<std::vector<HostWords>> load_partition_hosts(ReconnectingConnection& connection,
+                                                    PartitionIndex partition) {
   std::vector<HostWords> hosts(connection.get_layout().get_geometry().max_hosts);
-  auto load = PoolOperation::make_load(connection.get_layout().get_host_word(HostIndex{0}),
-                                       {reinterpret_cast<Word*>(hosts.data()), 2 * hosts.size()});
+  auto load =
+      PoolOperation::make_load(connection.get_layout().get_host_word(HostIndex{0}, partition),
+                               {reinterpret_cast<Word*>(hosts.data()), 2 * hosts.size()});
   TRY(load_batch_or_damage(connection, {&load, 1}));
   return hosts;
 }
 
 Result<std::vector<Word>> load_heartbeats(ReconnectingConnection& connection) {
-  std::vector<Word> heartbeats(connection.get_layout().get_geometry().max_hosts);
-  auto load =
-      PoolOperation::make_load(connection.get_layout().get_heartbeat(HostIndex{0}), heartbeats);
-  TRY(connection.execute_reads({&load, 1}));
+  const Layout& layout = connection.get_layout();
+  std::vector<Word> heartbeats(layout.get_geometry().max_hosts);
+  auto loads = make_home_loads(layout, heartbeats.data(), 1,
+                               [&](HostIndex host) { return layout.get_heartbeat(host); });
+  TRY(connection.execute_reads(loads));
   return heartbeats;
+}
+
+// The copies are loaded before the record, and each gets a new transaction ID even if its value is
+// right. So the CAS of a caller that has loaded an older record fails (R1).
+Result<void> copy_host_record(ReconnectingConnection& connection, HostIndex host) {
+  const Layout& layout = connection.get_layout();
+  PartitionSet partitions =
+      layout.get_partitions() - PartitionSet::make(layout.get_home_partition(host));
+  while (!partitions.empty()) {
+    std::vector<Word> copies(partitions.size());
+    std::vector<PoolOperation> batch;
+    for (const PartitionIndex partition : partitions) {
+      batch.push_back(PoolOperation::make_load(layout.get_host_word(host, partition),
+                                               {&copies[batch.size()], 1}));
+    }
+    TRY(load_batch_or_damage(connection, batch));
+    const Word record = TRY(load_word_or_damage(connection, layout.get_host_word(host)));
+    const Word desired = make_word(
+        record.value,
+        make_transaction_id(kNoWorker, connection.get_pool_context().environment.generate_random()),
+        WordState::kClean);
+    for (size_t index = 0; index < batch.size(); ++index)
+      batch[index] = PoolOperation::make_cas(batch[index].offset, copies[index], desired);
+    auto result = connection.execute(batch);
+    if (get_retry_reason(result) == RetryReason::kConnectionBroken) continue;
+    TRY(std::move(result));
+    for (const PoolOperation& swap : batch) {
+      if (swap.observed == swap.expected)
+        partitions = partitions - PartitionSet::make(layout.get_partition(swap.offset));
+    }
+  }
+  return {};
 }
 
 Result<bool> change_host_state(ReconnectingConnection& connection, HostIndex host,
                                const Word& expected, HostState state) {
   auto record = HostRecord::decode(expected.value);
   record.state = state;
-  return swap_word(connection, connection.get_layout().get_host_word(host), expected,
-                   record.encode());
+  return swap_host_record(connection, host, expected, record);
 }
 
 Result<bool> reset_host_record(ReconnectingConnection& connection, HostIndex host,
                                const Word& expected) {
-  return swap_word(connection, connection.get_layout().get_host_word(host), expected,
-                   HostRecord{.state = HostState::kDead}.encode());
+  return swap_host_record(connection, host, expected, {.state = HostState::kDead});
 }
 
 Result<bool> declare_dead(ReconnectingConnection& connection, HostIndex host, uint64_t incarnation,
@@ -69,6 +138,7 @@ Result<bool> declare_dead(ReconnectingConnection& connection, HostIndex host, ui
     pool_context.environment.remove_liveness_evidence(incarnation);
     if (record.incarnation != incarnation || record.state != HostState::kFenced) return true;
     if (!connection.is_remote()) return false;
+    TRY(copy_host_record(connection, host));  // Whoever has fenced it may not have finished that.
     TRY(can_wait ? connection.revoke_with_retries(incarnation)
                  : pool_context.pool->revoke_incarnation(incarnation));
     TRY(change_host_state(connection, host, word, HostState::kDead));

@@ -5,6 +5,11 @@
 //
 // R10: only `dead` means that no store of the previous owner can still arrive, and only a free or
 // dead record gets a new owner.
+//
+// In a partitioned pool, that life cycle takes place in the host's home partition. Every other
+// partition has a copy of the record, which decides about the hazard slots and locks there. A copy
+// may lag behind, but never returns to an earlier state. It is live before the host uses its
+// partition, and is no longer joined before the host's connections are revoked.
 #pragma once
 
 #include "txn/protocol.h"
@@ -27,7 +32,14 @@ struct HostWords {
 };
 static_assert(sizeof(HostWords) == 2 * kWordSize);
 
+// Returns the words in the home partition of each host.
 Result<std::vector<HostWords>> load_host_table(ReconnectingConnection& connection);
+// Returns the words that all hosts have in `partition`.
+Result<std::vector<HostWords>> load_partition_hosts(ReconnectingConnection& connection,
+                                                    PartitionIndex partition);
+// Gives each copy of the record a state that the record had during this call, and makes every
+// earlier call that is still in progress fail.
+Result<void> copy_host_record(ReconnectingConnection& connection, HostIndex host);
 // Returns an encoded Heartbeat for each host.
 Result<std::vector<Word>> load_heartbeats(ReconnectingConnection& connection);
 

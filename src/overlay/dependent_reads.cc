@@ -17,6 +17,24 @@ constexpr Dependency select_index(size_t position, uint8_t bit_count, uint16_t s
           .index = {static_cast<uint8_t>(position % kWordSize * 8), bit_count}};
 }
 
+// Loads the line or page whose index is at byte `position` of `record`.
+void add_unit_words(Snapshot& snapshot, Source record, size_t position, Heap heap,
+                    PartitionIndex partition) {
+  Dependency unit = select_index(position, 32, kUnitSizes[heap]);
+  const PoolOffset base = snapshot.restrict_to_units(unit, heap, partition);
+  snapshot.add_dependent_words(record, unit, base, kUnitSizes[heap] / kWordSize);
+}
+
+// Takes the index from the inode slot hint of a name record, divided by `divisor`.
+Dependency select_inode_slot(const Layout& layout, PartitionIndex partition, uint32_t divisor) {
+  const int shift = std::countr_zero(divisor);
+  Dependency slot = select_index(kInodeSlotHintOffset, 32 - shift, kWordSize);
+  slot.index.first_bit += shift;
+  slot.index_count = divide_up(layout.get_partition_bucket_count() * kWordsPerBucket, divisor);
+  slot.first_index = to_integer(partition) * slot.index_count;
+  return slot;
+}
+
 // Loads the first slot of either bucket that has the fingerprint of `hash`.
 Source add_matching_slot(Snapshot& snapshot, std::span<const PoolOperation, 2> bucket_loads,
                          const KeyHash& hash) {
@@ -37,9 +55,12 @@ Source add_matching_slot(Snapshot& snapshot, std::span<const PoolOperation, 2> b
 
 // Reads the start of each of the first extents in the inode record, and its checksums. If those are
 // index entries, their block count is 0, so the server skips the reads.
-void add_content(Snapshot& snapshot, const Layout& layout, Source inode_slot, Source inode_record) {
+void add_content(Snapshot& snapshot, const Layout& layout, PartitionIndex partition,
+                 Source inode_slot, Source inode_record) {
+  const uint64_t first_unit = layout.get_first_unit(Heap::kData, partition);
+  const PoolOffset first_block = layout.get_unit(Heap::kData, first_unit);
   for (size_t index = 0; index < kExtentPrefixSizes.size(); ++index) {
-    // Reads `size_per_block` bytes for each block, at `base` + that size * the block's pool index.
+    // Reads `size_per_block` bytes for each block, where `base` is that of `first_block`.
     const auto add_read = [&](PoolOffset base, uint16_t size_per_block, size_t max_block_count) {
       constexpr int kShift = std::countr_zero(kBlockSize);
       const size_t position = sizeof(InodeRecord) + index * sizeof(Extent);
@@ -48,28 +69,24 @@ void add_content(Snapshot& snapshot, const Layout& layout, Source inode_slot, So
       extent.condition = {8 * sizeof(Extent) - 1, 1};  // Extent::kUnwrittenBit is 0.
       extent.count = {offsetof(Extent, block_count) * 8, 32};
       extent.count_scale = size_per_block;
+      extent.first_index = to_integer(first_block) / kBlockSize;
+      extent.index_count = layout.get_partition_capacity(Heap::kData);
       snapshot.add_dependent_bytes(inode_record, extent, base, max_block_count * size_per_block,
                                    inode_slot);
     };
     // These reads run on member 0, which has all checksums, but not the stripes of other members.
     const size_t size = layout.is_striped() ? kMaxAtomicWriteSize : kExtentPrefixSizes[index];
-    if (!layout.is_striped()) add_read({}, kBlockSize, size / kBlockSize);
+    if (!layout.is_striped()) add_read(first_block, kBlockSize, size / kBlockSize);
     if (!layout.has_checksums()) continue;
-    const uint64_t first_block = to_integer(layout.get_data_heap().offset) / kBlockSize;
-    add_read(
-        PoolOffset{to_integer(layout.get_block_checksum(0)) - first_block * kBlockChecksumSize},
-        kBlockChecksumSize, size / kBlockSize);
+    add_read(layout.get_block_checksum(first_unit), kBlockChecksumSize, size / kBlockSize);
   }
 }
 
-void add_removal_words(Snapshot& snapshot, const Layout& layout, Source name_record) {
-  snapshot.add_dependent_words(
-      name_record, select_index(offsetof(NameRecord, listing_page), 32, kUnitSizes[Heap::kPage]),
-      layout.get_unit(Heap::kPage, 0), kWordsPerPage);
-  constexpr int kShift = std::countr_zero(kSlotsPerReclaimWord);
-  Dependency reclaim_word = select_index(kInodeSlotHintOffset, 32 - kShift, kWordSize);
-  reclaim_word.index.first_bit += kShift;
-  snapshot.add_dependent_words(name_record, reclaim_word, layout.get_reclaim_word(0), 1);
+void add_removal_words(Snapshot& snapshot, const Layout& layout, PartitionIndex partition,
+                       Source name_record) {
+  add_unit_words(snapshot, name_record, offsetof(NameRecord, listing_page), Heap::kPage, partition);
+  const Dependency word = select_inode_slot(layout, partition, kSlotsPerReclaimWord);
+  snapshot.add_dependent_words(name_record, word, layout.get_reclaim_word(word.first_index), 1);
 }
 
 // Returns the step that reads the record of a name.
@@ -78,21 +95,21 @@ std::optional<Source> add_lookup(Snapshot& snapshot, const Layout& layout,
                                  const KeyHash& hash, DependentReadScope read_scope) {
   Source slot = add_matching_slot(snapshot, bucket_loads, hash);
   std::optional<Source> name_record;
+  const PartitionIndex partition = hash.partition;
   if (kind == RecordKind::kName) {
-    name_record = snapshot.add_record(slot, Heap::kRecord, true);
+    name_record = snapshot.add_record(slot, Heap::kRecord, partition, true);
     if (read_scope >= DependentReadScope::kRemoval)
-      add_removal_words(snapshot, layout, *name_record);
-    slot = snapshot.add_dependent_words(*name_record,
-                                        select_index(kInodeSlotHintOffset, 32, kWordSize),
-                                        layout.get_slot(SlotIndex{0}), 1);
+      add_removal_words(snapshot, layout, partition, *name_record);
+    const Dependency inode_slot = select_inode_slot(layout, partition, 1);
+    slot = snapshot.add_dependent_words(*name_record, inode_slot,
+                                        layout.get_slot(SlotIndex{inode_slot.first_index}), 1);
   }
-  snapshot.add_record(slot, Heap::kData);
-  const Source record{snapshot.add_record(slot, Heap::kRecord).index, 1};
+  snapshot.add_record(slot, Heap::kData, partition);
+  const Source record{snapshot.add_record(slot, Heap::kRecord, partition).index, 1};
   if (kind == RecordKind::kName || kind == RecordKind::kInode) {
-    snapshot.add_dependent_words(
-        record, select_index(offsetof(InodeRecord, line), 32, kUnitSizes[Heap::kLine]),
-        layout.get_unit(Heap::kLine, 0), kWordsPerLine);
-    if (read_scope == DependentReadScope::kContent) add_content(snapshot, layout, slot, record);
+    add_unit_words(snapshot, record, offsetof(InodeRecord, line), Heap::kLine, partition);
+    if (read_scope == DependentReadScope::kContent)
+      add_content(snapshot, layout, partition, slot, record);
   }
   return name_record;
 }
@@ -105,7 +122,7 @@ void add_inode_slot_hint(Transaction& txn, const Snapshot& snapshot,
   const uint32_t inode_slot = view_as_array<uint32_t>(unit.subspan(kInodeSlotHintOffset)).front();
   if (inode_slot % kWordsPerBucket == 0 || inode_slot >= layout.get_table_word_count()) return;
   const EntryKey inode_key{RecordKind::kInode, view_as_array<NameRecord>(unit).front().inode};
-  const KeyHash inode_hash = KeyHash::compute(layout.get_geometry(), inode_key);
+  const KeyHash inode_hash = KeyHash::compute(layout, inode_key);
   const auto* loaded = snapshot.find_word(layout.get_slot(SlotIndex{inode_slot}));
   if (loaded != nullptr &&
       get_slot_tag(loaded->word.value) / kProbePositionCount == inode_hash.fingerprint) {
@@ -116,7 +133,7 @@ void add_inode_slot_hint(Transaction& txn, const Snapshot& snapshot,
 
 void add_key_slot_hint(Transaction& txn, const KeyHash& hash, uint32_t position,
                        std::span<const Word> words) {
-  const uint64_t bucket = hash.get_bucket(txn.get_layout().get_geometry(), position);
+  const uint64_t bucket = hash.get_bucket(txn.get_layout(), position);
   for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
     if (get_slot_tag(words[index].value) != make_slot_tag(hash.fingerprint, position)) continue;
     txn.get_connection().get_pool_context().slot_hints.insert(
@@ -153,7 +170,7 @@ Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys) {
   Snapshot& snapshot = txn.begin_snapshot();
   for (size_t index = 0; index < keys.size(); ++index) {
     auto& [hash, buckets, name_record] = lookups[index];
-    hash = KeyHash::compute(layout.get_geometry(), keys[index]);
+    hash = KeyHash::compute(layout, keys[index]);
     const std::array loads = {
         PoolOperation::make_load(layout.get_bucket(hash.home_bucket), buckets[0]),
         PoolOperation::make_load(layout.get_bucket(hash.second_bucket), buckets[1])};

@@ -28,7 +28,7 @@ PoolOffset get_bucket_version_address(const Transaction& txn, const KeyHash& has
 
 PoolOperation prepare_load(const Transaction& txn, const KeyHash& hash, uint32_t position,
                            Bucket& bucket) {
-  bucket.index = hash.get_bucket(txn.get_layout().get_geometry(), position);
+  bucket.index = hash.get_bucket(txn.get_layout(), position);
   bucket.position = position;
   return PoolOperation::make_load(txn.get_layout().get_bucket(bucket.index), bucket.words);
 }
@@ -197,8 +197,7 @@ bool assume_absence(Transaction& txn, TableEntry& entry) {
     const uint64_t choice = txn.get_connection().generate_random() % (2 * kSlotsPerBucket);
     entry.position = choice % 2;
     entry.slot =
-        SlotIndex{entry.hash.get_bucket(layout.get_geometry(), entry.position) * kWordsPerBucket +
-                  1 + choice / 2};
+        SlotIndex{entry.hash.get_bucket(layout, entry.position) * kWordsPerBucket + 1 + choice / 2};
   }
   const PoolOffset bucket_version = get_bucket_version_address(txn, entry.hash);
   if (entry.slot == SlotIndex{0} || txn.is_in_read_set(bucket_version) ||
@@ -208,8 +207,7 @@ bool assume_absence(Transaction& txn, TableEntry& entry) {
   }
   txn.assume_value(bucket_version, 0);  // No key of this home is at an overflow position.
   for (const uint32_t position : {0, 1}) {
-    const PoolOffset bucket =
-        layout.get_bucket(entry.hash.get_bucket(layout.get_geometry(), position));
+    const PoolOffset bucket = layout.get_bucket(entry.hash.get_bucket(layout, position));
     txn.assume_no_match({bucket + kWordSize, kSlotsPerBucket * kWordSize},
                         make_slot_tag(entry.hash.fingerprint, position)
                             << RecordReference::kBitCount,
@@ -264,7 +262,8 @@ bool is_probably_absent(Transaction& txn, std::optional<SlotIndex> hinted_slot,
 }
 
 std::string encode_cache_key(const EntryKey& key) {
-  return fmt::format("{} {} {}", static_cast<int>(key.kind), to_integer(key.owner), key.name);
+  return fmt::format("{} {} {} {}", static_cast<int>(key.kind), to_integer(key.owner),
+                     key.partition ? to_integer(*key.partition) : kMaxPartitionCount, key.name);
 }
 
 // Uses a cached absence of `key` only if another round trip follows and validates it: a commit, or
@@ -286,20 +285,20 @@ Result<bool> match_cached_absence(Transaction& txn, const EntryKey& key, TableEn
 
 void prefetch_entry(Transaction& txn, const EntryKey& key) {
   const Layout& layout = txn.get_layout();
-  const auto hash = KeyHash::compute(layout.get_geometry(), key);
+  const auto hash = KeyHash::compute(layout, key);
   txn.prefetch_memory({layout.get_bucket(hash.home_bucket), kBucketSize});
   txn.prefetch_memory({layout.get_bucket(hash.second_bucket), kBucketSize});
 }
 
 TableEntry make_unique_entry(const Layout& layout, const EntryKey& key) {
   TableEntry entry;
-  entry.hash = KeyHash::compute(layout.get_geometry(), key);
+  entry.hash = KeyHash::compute(layout, key);
   return entry;
 }
 
 void prefetch_unique_entry(Transaction& txn, const EntryKey& key) {
   const Layout& layout = txn.get_layout();
-  const auto hash = KeyHash::compute(layout.get_geometry(), key);
+  const auto hash = KeyHash::compute(layout, key);
   txn.refresh(layout.get_bucket(hash.home_bucket), kWordsPerBucket);
   txn.refresh(layout.get_bucket(hash.second_bucket), kWordsPerBucket);
 }
@@ -354,7 +353,7 @@ Result<TableEntry> find_damaged_entry(Transaction& txn, const EntryKey& key) {
   int match_count = 0;
   for (uint32_t position = 0; position < kProbePositionCount; ++position) {
     if (extract_bits(positions, position, 1) == 0) continue;
-    const uint64_t bucket = entry.hash.get_bucket(layout.get_geometry(), position);
+    const uint64_t bucket = entry.hash.get_bucket(layout, position);
     for (uint32_t index = 1; index < kWordsPerBucket; ++index) {
       const SlotIndex slot{bucket * kWordsPerBucket + index};
       const uint64_t value = TRY(txn.load(layout.get_slot(slot)));
@@ -379,7 +378,9 @@ Result<TableEntry> load_entry_at(Transaction& txn, SlotIndex slot) {
   TableEntry entry;
   if (value == 0) return entry;
   TRY(read_slot(txn, slot, value, entry));
-  entry.hash = KeyHash::compute(txn.get_layout().get_geometry(), TRY(decode_key(entry.record)));
+  EntryKey key = TRY(decode_key(entry.record));
+  key.partition = txn.get_layout().get_partition(slot);
+  entry.hash = KeyHash::compute(txn.get_layout(), key);
   entry.is_present = true;
   return entry;
 }

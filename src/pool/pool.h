@@ -13,6 +13,9 @@
 // 7. The `desired` word of a kCompare may hold a result of get_version(), after which the word was
 //    seen with its expected value. A batch of only reads and such comparisons may then take effect
 //    at that earlier instant, if the backend can prove that no byte was reused since.
+// 8. In a partitioned pool, 1 and 4 hold for the operations of each partition separately. Those of
+//    different partitions run in no order. A fence belongs to the operation before it, and a
+//    dependent operation is skipped unless its offset is in the partition of its source.
 #pragma once
 
 #include <cstddef>
@@ -24,6 +27,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "pool/partition_set.h"
 #include "poolfs/open_pool.h"
 
 namespace poolfs {
@@ -66,10 +70,11 @@ struct BitField {
 // That output is an array of 16-byte candidates, and the first whose `condition` field equals
 // `expected_value` gives:
 //
-//   offset = the operation's offset + `index` * `index_scale`
+//   offset = the operation's offset + (`index` - `first_index`) * `index_scale`
 //   length = min(the operation's length, `min_length` + `count` * `count_scale`)
 //
-// The operation is skipped if no candidate matches, or if the range is invalid.
+// The operation is skipped if no candidate matches, if `index` is not among the `index_count`
+// values from `first_index` on, or if the range is invalid.
 struct Dependency {
   uint32_t expected_value = 0;
   uint16_t index_scale = 0;
@@ -84,8 +89,10 @@ struct Dependency {
   BitField condition{};
   BitField index{};  // Without bits, the candidate's own index.
   BitField count{};
+  uint32_t first_index = 0;
+  uint32_t index_count = UINT32_MAX;
 };
-static_assert(sizeof(Dependency) == 24);
+static_assert(sizeof(Dependency) == 32);
 // Larger values of `alternative_count` and `candidate_count` count as this one.
 inline constexpr size_t kMaxCandidateCount = 16;
 
@@ -239,6 +246,15 @@ class PoolConnection {
   // Fails with EINTR when `stop_token` ends the wait, and with another code when waiting is
   // useless. ESTALE means that the pool lacks something that this process wrote or read.
   virtual Result<void> reconnect(const std::stop_token& stop_token) = 0;
+
+  // Like reconnect(), for the batches that access only `partitions`.
+  virtual Result<void> reconnect_partitions(PartitionSet /*partitions*/,
+                                            const std::stop_token& stop_token) {
+    return reconnect(stop_token);
+  }
+  // Declares that every later write to one of `partitions` depends on the results that this
+  // connection has received from the others.
+  virtual void add_dependency(PartitionSet /*partitions*/) {}
 
   // True if `batch` accesses the striped region of a striped pool.
   virtual bool needs_data_members(std::span<const PoolOperation> /*batch*/) const { return false; }

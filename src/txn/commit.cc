@@ -7,6 +7,18 @@
 #include "txn/transaction.h"
 
 namespace poolfs {
+namespace {
+
+bool has_oversized_segment(const Layout& layout, std::span<const DescriptorEntry> entries) {
+  while (entries.size() > kMaxTransactionWords) {
+    const size_t count = find_segment(layout, entries, entries.front()).size();
+    if (count > kMaxTransactionWords) return true;
+    entries = entries.subspan(count);
+  }
+  return false;
+}
+
+}  // namespace
 
 std::span<std::byte> Transaction::build_record(
     std::initializer_list<std::span<const std::byte>> parts) {
@@ -48,14 +60,16 @@ std::optional<Word> Transaction::find_compared_word(PoolOffset address) const {
 }
 
 Result<void> Transaction::validate() {
-  if (is_validated_ && !has_later_value_) return {};
-  batch_.clear();
-  append_prefetches();
-  return finish_read_batch();
+  while (!is_validated_ || has_later_value_) {
+    batch_.clear();
+    append_prefetches();
+    TRY(finish_read_batch());
+  }
+  return {};
 }
 
-// Appends the whole commit to `batch`. Returns the index after the last comparison: a failure
-// before it means that nothing was published.
+// Appends the commit to `batch`, up to the end of its first segment. Returns the index after the
+// last comparison: a failure before it means that nothing was published.
 size_t Transaction::append_commit(auto& batch) {
   append_hazard(batch);
   // The CASes check the write set anyway. A remote host also compares it first: that refreshes
@@ -67,12 +81,16 @@ size_t Transaction::append_commit(auto& batch) {
   for (const StagedWrite& write : staged_writes_)
     batch.push_back(PoolOperation::make_write(write.offset, write.bytes));
   const TransactionId transaction_id = get_transaction_id();
-  batch.push_back(PoolOperation::make_store(
-      get_layout().get_status_word(get_transaction_worker(transaction_id)),
-      make_word(entries_.size(), transaction_id, WordState::kClean)));
-  batch.push_back(
-      PoolOperation::make_write(get_layout().get_descriptor(get_transaction_worker(transaction_id)),
-                                std::as_bytes(std::span(entries_))));
+  const Layout& layout = get_layout();
+  const PartitionSet partitions = find_written_partitions(layout, entries_);
+  for (std::span<const DescriptorEntry> rest = entries_; !rest.empty();) {
+    const auto segment = find_segment(layout, rest, rest.front());
+    batch.push_back(PoolOperation::make_store(
+        layout.get_status_word(get_segment_area(layout, transaction_id, segment)),
+        make_word(segment.size(), transaction_id, WordState::kClean)));
+    append_descriptor_writes(batch, layout, transaction_id, segment, partitions);
+    rest = rest.subspan(segment.size());
+  }
   append_commit_operations(batch, get_layout(), transaction_id, entries_, 0);
   return comparison_end;
 }
@@ -96,11 +114,28 @@ size_t Transaction::append_commit(auto& batch) {
   append_prefetches();
   data_writes_.append_writes(batch_, connection_);
   const size_t comparison_end = append_commit(batch_);
+  if (get_layout().is_partitioned()) return execute_partitioned_commit();
+  return get_progress(TRY(execute_commit_batch()), comparison_end, batch_.size());
+}
+
+Result<size_t> Transaction::execute_commit_batch() {
   const size_t failed_index = TRY(connection_.execute_writes(batch_));
   data_writes_.record_sent_writes();
-  if (failed_index < assumptions_.size()) data_writes_.forget_sent_writes();  // They were skipped.
+  // The data writes follow the assumptions, so they were skipped if one of those has failed.
+  if (failed_index < batch_.size() && batch_[failed_index].kind >= PoolOperation::Kind::kRetag)
+    data_writes_.forget_sent_writes();
   update_cache();
-  return get_progress(failed_index, comparison_end, batch_.size());
+  return failed_index;
+}
+
+void Transaction::sort_entries() {
+  std::ranges::sort(entries_, {}, &DescriptorEntry::address);
+  if (!get_layout().is_partitioned()) return;
+  const auto get_partition = [this](const DescriptorEntry& entry) {
+    return get_layout().get_partition(entry.address);
+  };
+  if (!std::ranges::is_sorted(entries_, {}, get_partition))
+    std::ranges::stable_sort(entries_, {}, get_partition);
 }
 
 Result<void> Transaction::commit() {
@@ -111,16 +146,16 @@ Result<void> Transaction::commit() {
     if (memory_ != nullptr) memory_->prefetch_for_cas(access.address);
   }
   if (entries_.empty() && !needs_hazard_store()) return validate();
-  if (!entries_.empty() && (!worker_ || entries_.size() > kMaxTransactionWords)) {
+  sort_entries();
+  if (!entries_.empty() && (!worker_ || has_oversized_segment(get_layout(), entries_))) {
     TRY(validate());
     return make_error(EIO, "cannot commit a transaction of {} words", entries_.size());
   }
 
-  std::ranges::sort(entries_, {}, &DescriptorEntry::address);
   if (!entries_.empty()) {
     TRY(priority_request_.wait_for_others(entries_));
     if (metadata_cache_ != nullptr)
-      refresh(PriorityRequest::get_address(get_layout()), PriorityRequest::kWordCount);
+      refresh_global_words(PriorityRequest::get_address(get_layout()), PriorityRequest::kWordCount);
   }
   auto progress = execute_commit();
   has_failed_comparisons_ =
@@ -138,7 +173,7 @@ Result<void> Transaction::commit() {
   if (progress != CommitProgress::kCompleted) {
     // From here on the transaction may commit, so no interrupt may end the wait for its outcome.
     const std::stop_token* stop_token = connection_.exchange_stop_token(nullptr);
-    auto outcome = resolve_commit(!progress);
+    auto outcome = resolve_commit(progress ? std::optional(*progress) : std::nullopt);
     connection_.exchange_stop_token(stop_token);
     if (!outcome && get_retry_reason(outcome) != RetryReason::kConflict) {
       abandon_commit();
@@ -161,25 +196,33 @@ void Transaction::abandon_commit() {
 
 // Finds the outcome of a commit whose batch did not complete. A failed CAS proves nothing, because
 // a helper may have executed the same CAS first. So this drives the transaction to its end, and
-// then tests kStatusDone in the worker's status word.
-Result<void> Transaction::resolve_commit(bool is_connection_broken) {
+// then tests kStatusDone in the worker's status word. Without `progress`, the connection broke.
+Result<void> Transaction::resolve_commit(std::optional<CommitProgress> progress) {
+  const Layout& layout = get_layout();
   const TransactionId transaction_id = get_transaction_id();
-  const PoolOffset status_address =
-      get_layout().get_status_word(get_transaction_worker(transaction_id));
-  if (is_connection_broken) {
+  const auto load_status = [&](const DescriptorEntry& entry) {
+    return load_word(connection_,
+                     layout.get_status_word(get_worker_area(layout.get_partition(entry.address))));
+  };
+  const auto first_segment = find_segment(layout, entries_, entries_.front());
+  if (!progress) {
     // R11: an unknown prefix of the batch has run. Its order is payload, status word, descriptor,
     // CASes. If the status word lacks this transaction's ID, no CAS has run, and a retry is safe.
     // Otherwise the payload is complete, but the descriptor may be torn, so it is written again.
-    if (poolfs::get_transaction_id(TRY(load_word(connection_, status_address))) != transaction_id) {
+    if (poolfs::get_transaction_id(TRY(load_status(entries_.front()))) != transaction_id) {
       return request_retry(RetryReason::kConflict);
     }
-    auto write = PoolOperation::make_write(
-        get_layout().get_descriptor(get_transaction_worker(transaction_id)),
-        std::as_bytes(std::span(entries_)));
-    TRY(connection_.execute_private_writes({&write, 1}));
+    std::vector<PoolOperation> writes;
+    append_descriptor_writes(writes, layout, transaction_id, first_segment,
+                             find_written_partitions(layout, entries_));
+    TRY(connection_.execute_private_writes(writes));
   }
-  TRY(drive_transaction(connection_, transaction_id, entries_));
-  if ((TRY(load_word(connection_, status_address)).value & kStatusDone) != 0) return {};
+  const size_t first_index =
+      progress == CommitProgress::kFirstSegmentPlaced ? first_segment.size() : 0;
+  if (TRY(drive_transaction(connection_, transaction_id, entries_, first_index)) ||
+      (TRY(load_status(entries_.back())).value & kStatusDone) != 0) {
+    return {};
+  }
 
   connection_.add_count(Counter::kRollbacks);
   was_rolled_back_ = true;

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "txn/commit_operations.h"
 #include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
@@ -70,7 +71,8 @@ Result<Word> PriorityRequest::wait_for_end(PoolOffset address, const Word& word)
   return swap_value(address, word, 0);
 }
 
-Result<void> PriorityRequest::publish_words(std::span<const PoolOffset> addresses,
+Result<void> PriorityRequest::publish_words(PartitionIndex partition,
+                                            std::span<const PoolOffset> addresses,
                                             nanoseconds timeout) {
   uint64_t value = std::bit_width<uint64_t>(std::min(timeout, kMaxPriorityRequestTimeout).count());
   failure_count_ = is_published() ? failure_count_ + 1 : 0;
@@ -80,8 +82,9 @@ Result<void> PriorityRequest::publish_words(std::span<const PoolOffset> addresse
   }
   // The first contended address selects the request word. So operations that lose the same address
   // compete for one request word, and get priority one after another.
-  const PoolOffset address = get_address(
-      connection_.get_layout(), hash_count == 0 ? 0 : hash_address(addresses.front()) % kWordCount);
+  const PoolOffset address =
+      get_address(connection_.get_layout(),
+                  hash_count == 0 ? 0 : hash_address(addresses.front()) % kWordCount, partition);
   if (is_published() && address != address_) withdraw_words();
   address_ = address;
   Word current = is_published() ? word_ : find_recent_word(connection_, address).value_or(Word{});
@@ -102,8 +105,15 @@ void PriorityRequest::withdraw_words() {
 // Reading the request words costs no round trip: each commit of a remote host refreshes its cached
 // copies.
 Result<void> PriorityRequest::wait_for_others(std::span<const DescriptorEntry> entries) {
+  for (const PartitionIndex partition : find_written_partitions(connection_.get_layout(), entries))
+    TRY(wait_in_partition(partition, entries));
+  return {};
+}
+
+Result<void> PriorityRequest::wait_in_partition(PartitionIndex partition,
+                                                std::span<const DescriptorEntry> entries) {
   for (uint32_t index = 0; index < kWordCount && !is_published(); ++index) {
-    const PoolOffset address = get_address(connection_.get_layout(), index);
+    const PoolOffset address = get_address(connection_.get_layout(), index, partition);
     const Word word = find_recent_word(connection_, address).value_or(Word{});
     if (word.value == 0) [[likely]]
       continue;

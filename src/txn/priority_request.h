@@ -21,16 +21,18 @@ inline constexpr size_t kMaxPriorityWordCount = 3;
 class PriorityRequest {
  public:
   static constexpr uint32_t kWordCount = 4;
-  static PoolOffset get_address(const Layout& layout, uint32_t index = 0) {
-    return layout.get_global_word(12 + index);
+  static PoolOffset get_address(const Layout& layout, uint32_t index = 0,
+                                PartitionIndex partition = {}) {
+    return layout.get_global_word(12 + index, partition);
   }
 
   explicit PriorityRequest(ReconnectingConnection& connection) : connection_(connection) {}
 
   bool is_published() const { return word_.value != 0; }
   // Replaces this operation's priority request. May give up, if other operations keep requesting
-  // priority. Without `addresses`, the request covers every word.
-  Result<void> publish_words(std::span<const PoolOffset> addresses,
+  // priority. The request applies only in `partition`. Without `addresses`, it covers every word
+  // there.
+  Result<void> publish_words(PartitionIndex partition, std::span<const PoolOffset> addresses,
                              std::chrono::nanoseconds timeout);
   void withdraw_words();
   // Before a commit of `entries`: waits for each priority request of another operation that covers
@@ -41,6 +43,8 @@ class PriorityRequest {
   // Polls the request at `address` until it differs from `word`, and clears it if its timeout ends
   // first. Returns the word that `address` holds afterwards.
   Result<Word> wait_for_end(PoolOffset address, const Word& word);
+  Result<void> wait_in_partition(PartitionIndex partition,
+                                 std::span<const DescriptorEntry> entries);
   Result<Word> swap_value(PoolOffset address, const Word& expected, uint64_t value);
 
   ReconnectingConnection& connection_;

@@ -38,75 +38,175 @@ Result<size_t> count_placed_intents(ReconnectingConnection& connection,
   return count;
 }
 
-// Places the write intents and commits, skipping each write intent that another helper has already
-// placed. If a word holds anything else, the primary decides: this cleans up if it carries
-// `transaction_id`, and otherwise rolls back.
-//
-// Fails with kConnectionBroken if the connection broke. Running it again is safe by invariant 1.
-Result<void> drive_once(ReconnectingConnection& connection, TransactionId transaction_id,
-                        std::span<const DescriptorEntry> entries) {
-  std::vector<PoolOperation> batch;
-  for (size_t index = 0; index < entries.size(); ++index) {
-    batch.clear();
-    append_commit_operations(batch, connection.get_layout(), transaction_id, entries, index);
-    const size_t failed_index = TRY(connection.execute(batch));
-    if (failed_index == batch.size()) return {};
-    index += failed_index;
-    if (batch[failed_index].observed != make_write_intent(entries[index], transaction_id)) break;
-    index += TRY(count_placed_intents(connection, transaction_id, entries.subspan(index + 1)));
-  }
-
-  batch.clear();
-  if (get_transaction_id(TRY(load_raw_word(connection, entries.back().address))) ==
-      transaction_id) {
-    append_cleanup_operations(batch, connection.get_layout(), transaction_id, entries);
-  } else {
-    for (const DescriptorEntry& entry : entries.first(entries.size() - 1)) {
-      batch.push_back(PoolOperation::make_cas(
-          entry.address, make_write_intent(entry, transaction_id),
-          make_word(entry.expected.value, transaction_id, WordState::kClean)));
-    }
-  }
-  if (!batch.empty()) TRY(connection.execute(batch));
-  return {};
+// Runs CASes on the words of `entries`.
+Result<size_t> execute_step(ReconnectingConnection& connection,
+                            std::span<const DescriptorEntry> entries,
+                            std::span<PoolOperation> batch) {
+  if (!connection.get_layout().is_partitioned()) return connection.execute(batch);
+  const PartitionSet partitions = find_written_partitions(connection.get_layout(), entries);
+  connection.add_dependency(partitions);
+  auto result = connection.execute(batch);
+  connection.add_dependency(partitions);
+  return result;
 }
 
-// Copies as many entries as `status` counts. If `worker` starts its next transaction meanwhile, the
-// copy is torn, so a helper must reload the status word before using it (invariant 4).
-Result<std::vector<DescriptorEntry>> copy_descriptor(ReconnectingConnection& connection,
-                                                     WorkerIndex worker, const Word& status) {
-  std::vector<DescriptorEntry> entries(
-      std::min<uint64_t>(status.value & ~kStatusDone, kMaxTransactionWords));
-  TRY(connection.read_bytes(connection.get_layout().get_descriptor(worker),
-                            std::as_writable_bytes(std::span(entries))));
+// Requires that the status word beside the primary says done. Returns true.
+Result<bool> clean_earlier_segments(ReconnectingConnection& connection,
+                                    TransactionId transaction_id,
+                                    std::span<const DescriptorEntry> entries) {
+  const size_t count = find_segment(connection.get_layout(), entries, entries.back()).size();
+  std::vector<PoolOperation> batch;
+  append_new_values(batch, transaction_id, entries, entries.first(entries.size() - count));
+  if (!batch.empty()) TRY(execute_step(connection, entries, batch));
+  return true;
+}
+
+// For a transaction that can no longer commit, unless it has. Cleans up if the primary carries
+// `transaction_id` or the status word says done, and otherwise rolls back.
+Result<bool> finish_transaction(ReconnectingConnection& connection, TransactionId transaction_id,
+                                std::span<const DescriptorEntry> entries) {
+  const Layout& layout = connection.get_layout();
+  std::vector<PoolOperation> batch;
+  if (get_transaction_id(TRY(load_raw_word(connection, entries.back().address))) ==
+      transaction_id) {
+    append_cleanup_operations(batch, layout, transaction_id, entries);
+    TRY(execute_step(connection, entries, batch));
+    return clean_earlier_segments(connection, transaction_id, entries);
+  }
+  if (const auto segment = find_segment(layout, entries, entries.back());
+      segment.size() < entries.size()) {
+    // Invariant 6. A status word with a later ID shows that no write intent is left.
+    const Word status = TRY(load_raw_word(
+        connection, layout.get_status_word(get_segment_area(layout, transaction_id, segment))));
+    if (get_transaction_id(status) == transaction_id && (status.value & kStatusDone) != 0)
+      return clean_earlier_segments(connection, transaction_id, entries);
+  }
+  for (const DescriptorEntry& entry : entries.first(entries.size() - 1)) {
+    batch.push_back(PoolOperation::make_cas(
+        entry.address, make_write_intent(entry, transaction_id),
+        make_word(entry.expected.value, transaction_id, WordState::kClean)));
+  }
+  if (!batch.empty()) TRY(execute_step(connection, entries, batch));
+  return false;
+}
+
+// Places the write intents from entry `index` on and commits, one segment after another. It skips
+// each write intent that another helper has already placed, and stops at a word that holds anything
+// else.
+//
+// Fails with kConnectionBroken if the connection broke. Running it again is safe by invariant 1.
+Result<bool> drive_once(ReconnectingConnection& connection, TransactionId transaction_id,
+                        std::span<const DescriptorEntry> entries, size_t index) {
+  std::vector<PoolOperation> batch;
+  while (index < entries.size()) {
+    batch.clear();
+    const size_t end_index =
+        append_commit_operations(batch, connection.get_layout(), transaction_id, entries, index);
+    const size_t failed_index = TRY(execute_step(connection, entries, batch));
+    if (failed_index == batch.size()) {
+      if (end_index == entries.size())
+        return clean_earlier_segments(connection, transaction_id, entries);
+      index = end_index;
+      continue;
+    }
+    index += failed_index;
+    if (batch[failed_index].observed != make_write_intent(entries[index], transaction_id)) break;
+    index += 1 + TRY(count_placed_intents(connection, transaction_id, entries.subspan(index + 1)));
+  }
+  return finish_transaction(connection, transaction_id, entries);
+}
+
+// The status word of one area of a worker.
+struct Status {
+  WorkerIndex area{};
+  Word word;
+};
+
+Result<std::vector<Status>> load_statuses(ReconnectingConnection& connection, WorkerIndex worker,
+                                          PartitionSet partitions) {
+  const Layout& layout = connection.get_layout();
+  std::vector<Status> statuses(partitions.size());
+  std::vector<PoolOperation> loads;
+  for (const PartitionIndex partition : partitions) {
+    Status& status = statuses[loads.size()];
+    status.area = layout.get_worker_area(worker, partition);
+    loads.push_back(
+        PoolOperation::make_load(layout.get_status_word(status.area), {&status.word, 1}));
+  }
+  TRY(connection.execute_reads(loads));
+  return statuses;
+}
+
+// Copies as many entries as `statuses` count. If the worker starts its next transaction meanwhile,
+// the copy is torn, so a helper must reload the status words before using it (invariant 4).
+Result<std::vector<DescriptorEntry>> copy_descriptors(ReconnectingConnection& connection,
+                                                      std::span<const Status> statuses) {
+  const auto count_entries = [](const Status& status) {
+    return std::min<uint64_t>(status.word.value & ~kStatusDone, kMaxTransactionWords);
+  };
+  size_t entry_count = 0;
+  for (const Status& status : statuses) entry_count += count_entries(status);
+  std::vector<DescriptorEntry> entries(entry_count);
+  std::vector<PoolOperation> reads;
+  for (std::span<DescriptorEntry> output = entries; const Status& status : statuses) {
+    const size_t count = count_entries(status);
+    if (count == 0) continue;
+    reads.push_back(PoolOperation::make_read(connection.get_layout().get_descriptor(status.area),
+                                             std::as_writable_bytes(output.first(count))));
+    output = output.subspan(count);
+  }
+  TRY(connection.execute_reads(reads));
   return entries;
 }
 
-Result<void> help_transaction(ReconnectingConnection& connection, TransactionId transaction_id) {
+// Returns the partitions of the transaction, which has had a write intent in `partition`. The
+// result is wrong only if the worker's status word there has a later ID.
+Result<PartitionSet> load_partition_set(ReconnectingConnection& connection,
+                                        TransactionId transaction_id, PartitionIndex partition) {
+  const Layout& layout = connection.get_layout();
+  const PartitionSet own_partition = PartitionSet::make(partition);
+  if (!layout.is_partitioned()) return own_partition;
+  const WorkerIndex area =
+      layout.get_worker_area(get_transaction_worker(transaction_id), partition);
+  const Word word = TRY(load_raw_word(connection, layout.get_partition_set_word(area)));
+  if (get_transaction_id(word) != transaction_id) return own_partition;
+  return PartitionSet{word.value & layout.get_partitions().bits} | own_partition;
+}
+
+Result<void> help_transaction(ReconnectingConnection& connection, TransactionId transaction_id,
+                              PartitionIndex partition) {
   const Layout& layout = connection.get_layout();
   const WorkerIndex worker = get_transaction_worker(transaction_id);
   if (static_cast<uint32_t>(worker) >= layout.get_worker_count()) return {};
-  const Word status = TRY(load_raw_word(connection, layout.get_status_word(worker)));
-  if (get_transaction_id(status) != transaction_id) return {};
-  const auto entries = TRY(copy_descriptor(connection, worker, status));
-  if (get_transaction_id(TRY(load_raw_word(connection, layout.get_status_word(worker)))) !=
-      transaction_id)
+  const PartitionSet partitions = TRY(load_partition_set(connection, transaction_id, partition));
+  const auto is_current = [transaction_id](const Status& status) {
+    return get_transaction_id(status.word) == transaction_id;
+  };
+  const auto statuses = TRY(load_statuses(connection, worker, partitions));
+  if (!std::ranges::all_of(statuses, is_current)) return {};
+  const auto entries = TRY(copy_descriptors(connection, statuses));
+  if (!std::ranges::all_of(TRY(load_statuses(connection, worker, partitions)), is_current))
     return {};
 
   const bool is_valid = !entries.empty() && std::ranges::all_of(entries, [&](const auto& entry) {
     return layout.is_word_address(entry.address);
   });
-  if (!is_valid) return {};
+  if (!is_valid || !std::ranges::is_sorted(entries, {}, [&](const DescriptorEntry& entry) {
+        return layout.get_partition(entry.address);
+      })) {
+    return {};
+  }
   connection.add_count(Counter::kHelps);
-  return drive_transaction(connection, transaction_id, entries);
+  TRY(drive_transaction(connection, transaction_id, entries));
+  return {};
 }
 
 }  // namespace
 
-Result<void> drive_transaction(ReconnectingConnection& connection, TransactionId transaction_id,
-                               std::span<const DescriptorEntry> entries) {
+Result<bool> drive_transaction(ReconnectingConnection& connection, TransactionId transaction_id,
+                               std::span<const DescriptorEntry> entries, size_t first_index) {
   while (true) {
-    auto result = drive_once(connection, transaction_id, entries);
+    auto result = drive_once(connection, transaction_id, entries, first_index);
     if (get_retry_reason(result) != RetryReason::kConnectionBroken) return result;
   }
 }
@@ -120,7 +220,8 @@ Result<Word> resolve_word(ReconnectingConnection& connection, PoolOffset address
       word = TRY(load_raw_word(connection, address));
     }
     if (word != intent_word) continue;
-    TRY(help_transaction(connection, get_transaction_id(word)));
+    TRY(help_transaction(connection, get_transaction_id(word),
+                         connection.get_layout().get_partition(address)));
     word = TRY(load_raw_word(connection, address));
     if (word == intent_word) {
       return make_corruption_error(
@@ -179,10 +280,15 @@ Result<bool> swap_word(ReconnectingConnection& connection, PoolOffset address, W
 
 Result<uint64_t> recover_worker(ReconnectingConnection& connection, WorkerIndex worker) {
   const Layout& layout = connection.get_layout();
-  const Word status = TRY(load_raw_word(connection, layout.get_status_word(worker)));
+  auto statuses = TRY(load_statuses(connection, worker, layout.get_partitions()));
+  const auto get_sequence = [](const Status& status) {
+    return get_transaction_sequence(get_transaction_id(status.word));
+  };
+  const uint64_t sequence = get_sequence(std::ranges::max(statuses, {}, get_sequence));
+  std::erase_if(statuses, [&](const Status& status) { return get_sequence(status) != sequence; });
   // The copy is torn if the owner died while writing the descriptor. That is harmless: it had
   // placed no write intent yet, and the entries serve only as addresses to load.
-  const auto entries = TRY(copy_descriptor(connection, worker, status));
+  const auto entries = TRY(copy_descriptors(connection, statuses));
   std::vector<Word> words(entries.size());
   std::vector<PoolOperation> loads;
   for (const DescriptorEntry& entry : entries) {
@@ -193,7 +299,7 @@ Result<uint64_t> recover_worker(ReconnectingConnection& connection, WorkerIndex 
   // still place one on a later entry that this function has already seen clean.
   if (!loads.empty()) TRY(load_word_or_damage(connection, loads.front().offset));
   TRY(load_batch_or_damage(connection, loads));
-  return get_transaction_sequence(get_transaction_id(status));
+  return sequence;
 }
 
 }  // namespace poolfs

@@ -39,7 +39,11 @@ Result<void> Transaction::request_priority(nanoseconds timeout) {
   }
   if (addresses.empty()) return {};
   std::ranges::sort(addresses, std::greater());
-  return priority_request_.publish_words(addresses, timeout);
+  const PartitionIndex partition = get_layout().get_partition(addresses.front());
+  std::erase_if(addresses, [&](PoolOffset address) {
+    return get_layout().get_partition(address) != partition;
+  });
+  return priority_request_.publish_words(partition, addresses, timeout);
 }
 
 Result<void> Transaction::back_off() {

@@ -16,13 +16,18 @@ Transaction::Transaction(ReconnectingConnection& connection, std::optional<Worke
 void Transaction::begin_attempt() {
   ++sequence_;
   is_validated_ = true;
-  has_scan_miss_ = has_later_value_ = false;
+  is_fetch_unordered_ = has_later_value_ = false;
   access_hashes_ = {};
   accesses_.clear();
   staged_writes_.clear();
   data_writes_.begin_attempt();
   assumptions_.clear();
   prefetches_.clear();
+  samples_.clear();
+  global_refreshes_.clear();
+  // A host commits too rarely in each partition to learn of priority requests by its commits alone.
+  if (worker_ && get_layout().is_partitioned())
+    refresh_global_words(PriorityRequest::get_address(get_layout()), PriorityRequest::kWordCount);
   snapshot_.clear_results();
   staged_copies_.clear();
   staged_hazard_ = {};
@@ -52,7 +57,7 @@ Result<Word> Transaction::fetch_remote_word(PoolOffset address) {
     TRY(fetch_snapshot());
   }
   const Snapshot::LoadedWord loaded = *snapshot_.find_word(address);
-  is_validated_ = is_validated_ && loaded.is_stable && !has_scan_miss_;
+  is_validated_ = is_validated_ && loaded.is_stable && !is_fetch_unordered_;
   return resolve(address, loaded.word);
 }
 
@@ -78,7 +83,7 @@ Result<uint64_t> Transaction::load_unvalidated(PoolOffset address) {
   // The fetched copy qualifies only if the read set was valid at the end of the same batch.
   // Otherwise it could be older than a word of the read set.
   if (const auto* loaded = snapshot_.find_word(address);
-      loaded != nullptr && is_validated_ && !has_scan_miss_) {
+      loaded != nullptr && is_validated_ && !is_fetch_unordered_) {
     has_later_value_ = has_later_value_ || !loaded->is_stable;
     return TRY(resolve(address, loaded->word)).value;
   }
@@ -90,16 +95,28 @@ Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t w
   const std::span<Word> words = allocate_words(word_count);
   for (uint32_t index = 0; index < word_count && is_validated_; ++index) {
     const auto* loaded = snapshot_.find_word(get_word_address(address, index));
-    is_validated_ = loaded != nullptr && loaded->is_stable && !has_scan_miss_;
+    is_validated_ =
+        loaded != nullptr && loaded->is_stable && is_clean(loaded->word) && !is_fetch_unordered_;
     if (is_validated_) words[index] = loaded->word;
   }
   if (is_validated_) return words;
   if (metadata_cache_ != nullptr) {
-    prefetches_.push_back(PoolOperation::make_load(address, words));
+    prefetches_.push_back(samples_.emplace_back(PoolOperation::make_load(address, words)));
   } else {
     TRY(load_words(connection_, address, words));
   }
   return words;
+}
+
+// Follows the batch that has loaded the samples.
+Result<void> Transaction::resolve_samples() {
+  for (const PoolOperation& load : samples_) {
+    const std::span words(static_cast<Word*>(load.output), load.length / kWordSize);
+    if (is_fetch_unordered_ || !std::ranges::all_of(words, is_clean)) has_later_value_ = true;
+    TRY(resolve_words(connection_, load.offset, words));
+  }
+  samples_.clear();
+  return {};
 }
 
 void Transaction::store_private(PoolOffset address, const Word& original, uint64_t value) {
@@ -111,12 +128,12 @@ void Transaction::store_private(PoolOffset address, const Word& original, uint64
 Result<void> Transaction::add_to_read_set(PoolOffset address, const Word& word) {
   const auto* loaded = snapshot_.find_word(address);
   is_validated_ = is_validated_ && loaded != nullptr && loaded->is_stable && loaded->word == word &&
-                  !has_scan_miss_;
+                  !is_fetch_unordered_;
   return add_loaded_word(address, word);
 }
 
 Result<void> Transaction::add_bucket_version_to_read_set(PoolOffset address, const Word& word) {
-  if (std::exchange(has_scan_miss_, metadata_cache_ != nullptr)) is_validated_ = false;
+  if (std::exchange(is_fetch_unordered_, metadata_cache_ != nullptr)) is_validated_ = false;
   return add_loaded_word(address, word);
 }
 
@@ -165,6 +182,28 @@ void Transaction::refresh(PoolOffset address, uint32_t word_count) {
   prefetches_.push_back(PoolOperation::make_load(address, allocate_words(word_count)));
 }
 
+void Transaction::refresh_global_words(PoolOffset address, uint32_t word_count) {
+  if (!get_layout().is_partitioned()) return refresh(address, word_count);
+  if (metadata_cache_ != nullptr &&
+      std::ranges::count(global_refreshes_, address, &Region::offset) == 0) {
+    global_refreshes_.push_back({address, word_count * kWordSize});
+  }
+}
+
+void Transaction::insert_global_loads(size_t index, PartitionSet partitions) {
+  const size_t old_count = prefetches_.size();
+  for (const auto& [address, size] : global_refreshes_) {
+    const uint64_t distance = to_integer(address) - to_integer(get_layout().get_global_word(0));
+    for (const PartitionIndex partition : partitions) {
+      prefetches_.push_back(PoolOperation::make_load(
+          get_layout().get_global_word(0, partition) + distance, allocate_words(size / kWordSize)));
+    }
+  }
+  global_refreshes_.clear();
+  batch_.insert(batch_.begin() + static_cast<ptrdiff_t>(index),
+                prefetches_.begin() + static_cast<ptrdiff_t>(old_count), prefetches_.end());
+}
+
 void Transaction::append_prefetches() {
   batch_.insert(batch_.end(), prefetches_.begin(), prefetches_.end());
 }
@@ -204,6 +243,8 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   } else if (metadata_cache_ != nullptr) {
     validation_version_ = connection_.get_version();
   }
+  const PartitionSet partitions = get_layout().find_partitions(batch_);
+  if (!global_refreshes_.empty()) insert_global_loads(batch_.size(), partitions);
   snapshot_.clear_results();
   if (stores_hazard) stored_hazard_ = {};
   const size_t failed_index = TRY(stores_hazard || writes_data ? connection_.execute_writes(batch_)
@@ -214,10 +255,11 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   if (kind == ReadBatch::kSnapshot)
     snapshot_.collect_results(std::span(batch_).subspan(assumption_count), *metadata_cache_);
   update_cache();
-  has_scan_miss_ = has_later_value_ = false;
+  is_fetch_unordered_ = partitions.size() > 1;
+  has_later_value_ = false;
   is_validated_ = failed_index == batch_.size();
   if (!is_validated_) return request_retry(RetryReason::kConflict);
-  return {};
+  return resolve_samples();
 }
 
 Result<void> Transaction::execute_loads(std::span<const PoolOperation> loads) {

@@ -11,6 +11,9 @@
 //    still hold at the commit needs a word in the write set that every conflicting change writes
 //    too (R2).
 // 4. Staged bytes go to memory that the worker owns, and only the commit makes them reachable.
+// 5. A batch for several partitions has no order. Its comparisons show that the words which were
+//    loaded before it held their values when it began (R1), but they validate nothing that the same
+//    batch loads. That takes a further batch.
 #pragma once
 
 #include <algorithm>
@@ -37,6 +40,10 @@ class Transaction {
   ReconnectingConnection& get_connection() const { return connection_; }
   const Layout& get_layout() const { return connection_.get_layout(); }
   const std::optional<WorkerIndex>& get_worker() const { return worker_; }
+  // Requires a worker.
+  WorkerIndex get_worker_area(PartitionIndex partition) const {
+    return get_layout().get_worker_area(worker_.value_or(kNoWorker), partition);
+  }
   // The transaction ID that this attempt commits with.
   TransactionId get_transaction_id() const {
     return make_transaction_id(worker_.value_or(kNoWorker), sequence_);
@@ -123,6 +130,9 @@ class Transaction {
   // Like prefetch(), but also fetches words that are cached. For words that other hosts change
   // often.
   void refresh(PoolOffset address, uint32_t word_count = 1);
+  // Like refresh(), for global words of every partition that the next batch accesses anyway.
+  // `address` is in partition 0.
+  void refresh_global_words(PoolOffset address, uint32_t word_count = 1);
   // Starts the cache misses for any bytes of a mapped pool. Does nothing on a remote host.
   void prefetch_memory(Region region) const {
     if (memory_ != nullptr) memory_->prefetch(region);
@@ -194,6 +204,8 @@ class Transaction {
   // validates the read set. In the reverse order, a reclaimer could free the inode between the
   // validation and the store.
   void stage_hazard(PoolOffset hazard_slot, uint64_t value);
+  // For a caller that releases the slot of an earlier attempt, which it may acquire again.
+  void forget_stored_hazard() { stored_hazard_ = {}; }
 
   // The steps of run_transaction.
   void begin_attempt();
@@ -249,7 +261,7 @@ class Transaction {
   };
 
   // How far the batch of a commit got.
-  enum class CommitProgress { kComparisonFailed, kCasFailed, kCompleted };
+  enum class CommitProgress { kComparisonFailed, kCasFailed, kFirstSegmentPlaced, kCompleted };
 
   // `access_hashes_` has one byte per hash value: 0 if no access has that hash, or else a guess of
   // 1 + its index.
@@ -284,6 +296,9 @@ class Transaction {
                                              PoolOffset offset) const;
   std::span<Word> allocate_words(size_t count);
   void append_prefetches();
+  // Inserts the loads that refresh_global_words() has requested for `partitions` into `batch_`.
+  void insert_global_loads(size_t index, PartitionSet partitions);
+  Result<void> resolve_samples();
   void append_comparisons(auto& batch, bool includes_write_set) const {
     for (const Access& access : accesses_) {
       if (access.is_compared && (includes_write_set || !access.is_in_write_set)) {
@@ -293,6 +308,9 @@ class Transaction {
   }
   size_t append_commit(auto& batch);
   Result<CommitProgress> execute_commit();
+  Result<CommitProgress> execute_partitioned_commit();
+  Result<size_t> execute_commit_batch();
+  void sort_entries();
   void update_cache();
   void append_hazard(auto& batch) const {
     if (!needs_hazard_store()) return;
@@ -305,7 +323,7 @@ class Transaction {
   }
   enum class ReadBatch { kLoads, kSnapshot, kGuardedReads };
   Result<void> finish_read_batch(ReadBatch kind = ReadBatch::kLoads);
-  Result<void> resolve_commit(bool is_connection_broken);
+  Result<void> resolve_commit(std::optional<CommitProgress> progress);
   void abandon_commit();
   void update_cache_after_commit();
   Result<void> request_priority(std::chrono::nanoseconds timeout);
@@ -323,10 +341,11 @@ class Transaction {
   bool has_failed_comparisons_ = false;  // `batch_` is a commit that ended at them.
   bool has_abandoned_commit_ = false;
   bool is_validated_ = true;
-  // A bucket scan of the latest batch has missed. The miss holds at an instant during that scan,
-  // which need not lie between the two loads of a stable word of the same batch.
-  bool has_scan_miss_ = false;
-  // load_unvalidated() has returned a value that may be newer than the read set's validation.
+  // What the latest batch has fetched need not hold at one instant with the read set. Either the
+  // batch has accessed several partitions, or a bucket scan has missed. The miss holds at an
+  // instant during that scan, which need not lie between the two loads of a stable word.
+  bool is_fetch_unordered_ = false;
+  // load_unvalidated() or sample() has a value that may be newer than the read set's validation.
   bool has_later_value_ = false;
   Word validation_version_;  // Precedes the batch that last set `is_validated_`.
   std::array<uint8_t, 1 << kAccessHashBits> access_hashes_{};
@@ -337,6 +356,9 @@ class Transaction {
   DataWrites data_writes_;
   std::vector<PoolOperation> assumptions_;
   std::vector<PoolOperation> prefetches_;
+  std::vector<PoolOperation> samples_;  // The elements of `prefetches_` that sample() has added.
+  std::vector<Region> global_refreshes_;
+  std::vector<PoolOperation> last_batch_;  // Of execute_partitioned_commit().
   std::vector<StagedCopy> staged_copies_;
   Hazard staged_hazard_;
   Hazard stored_hazard_;  // By any attempt of the current run_transaction.

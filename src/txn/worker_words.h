@@ -6,7 +6,7 @@
 
 namespace poolfs {
 
-// Returns one load for each worker from 0 on, until they fill `words`. Each loads
+// Returns one load for each worker area from 0 on, until they fill `words`. Each loads
 // `words_per_worker` words at `get_address(worker)`.
 std::vector<PoolOperation> make_worker_loads(std::span<Word> words, const auto& get_address,
                                              size_t words_per_worker = 1) {

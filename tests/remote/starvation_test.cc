@@ -153,7 +153,7 @@ TEST_F(StarvationTest, PriorityRequestOfADeadHostDelaysOneCommit) {
   const uint32_t line = file_->get_initial_attributes().serial_number - kFirstOverlaySerialNumber;
   const PoolOffset change_time =
       get_word_address(layout.get_unit(Heap::kLine, line), kChangeTimeWord);
-  REQUIRE(PriorityRequest(connection).publish_words({&change_time, 1}, std::chrono::hours(1)));
+  REQUIRE(PriorityRequest(connection).publish_words({}, {&change_time, 1}, std::chrono::hours(1)));
 
   REQUIRE(fast_host_.write_file("other", "content"));
   EXPECT_EQ(count_priority_requests(), 1);

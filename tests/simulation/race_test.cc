@@ -219,10 +219,10 @@ TEST(BucketMissTest, FurtherWordOfTheSameBatchNeedsAValidation) {
 bool have_disjoint_path_guards(const Scenario& scenario, InodeNumber first, InodeNumber second) {
   constexpr uint64_t kPathGuardCount = 61;
   Process& process = scenario.victim_host.process;
-  const Geometry geometry =
-      REQUIRE(attach_pool(process.get_pool(), process))->layout.get_geometry();
+  const Layout layout = REQUIRE(attach_pool(process.get_pool(), process))->layout;
+  const Geometry& geometry = layout.get_geometry();
   const auto get_home_bucket = [&](InodeNumber directory) {
-    return KeyHash::compute(geometry, {RecordKind::kInode, directory}).home_bucket;
+    return KeyHash::compute(layout, {RecordKind::kInode, directory}).home_bucket;
   };
   const uint64_t distance =
       (get_home_bucket(first) + geometry.bucket_count - get_home_bucket(second)) %

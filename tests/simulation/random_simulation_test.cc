@@ -53,6 +53,17 @@ TEST_P(RandomSimulationTest, PathSeedsPassAndCoverEveryEvent) {
   for (const auto& [name, count] : total_.coverage) EXPECT_GT(count, 0U) << name;
 }
 
+TEST_P(RandomSimulationTest, PartitionedSeedsPass) {
+  // The even blocks of kFirstPathSeed seeds have no paths, and the odd ones have.
+  ASSERT_NO_FATAL_FAILURE(
+      check_seeds(kFirstPartitionedSeed + GetParam() * kFirstPathSeed, kSeedsPerShard / 2, [&] {
+        return total_.get_counter(Counter::kHelps) > 0 &&
+               total_.get_counter(Counter::kRollbacks) > 0;
+      }));
+  EXPECT_GT(total_.get_counter(Counter::kHelps), 0U);
+  EXPECT_GT(total_.get_counter(Counter::kRollbacks), 0U);
+}
+
 TEST_P(RandomSimulationTest, SeedsWithInlineAccessPass) {
   const uint64_t first_seed = kFirstInlineSeed + GetParam() * kFirstPathSeed;
   const auto is_covered = [&] {

@@ -22,7 +22,7 @@ constexpr int kMaxPassCount = kIdleTimeout / kRetryDelay;
 // its status word before its first write intent, and again before its cleanup.
 Result<std::vector<Word>> load_status_words(ReconnectingConnection& connection) {
   const Layout& layout = connection.get_layout();
-  std::vector<Word> words(layout.get_worker_count());
+  std::vector<Word> words(layout.get_worker_area_count());
   auto loads =
       make_worker_loads(words, [&](WorkerIndex worker) { return layout.get_status_word(worker); });
   TRY(connection.execute_reads(loads));

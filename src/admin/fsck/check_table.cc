@@ -92,14 +92,15 @@ Result<void> CheckPass::prefetch_inode_trees(std::span<const PoolOperation> reco
 Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
                                    std::span<const std::byte> record) {
   TRY(verify_record(layout_, record));
-  const Geometry& geometry = layout_.get_geometry();
   const EntryKey key = TRY(decode_key(record));
-  const auto hash = KeyHash::compute(geometry, key);
+  const auto hash = KeyHash::compute(layout_, key);
   const uint32_t position = get_slot_position(value);
   if (get_slot_tag(value) != make_slot_tag(hash.fingerprint, position) ||
-      hash.get_bucket(geometry, position) != static_cast<uint64_t>(slot) / kWordsPerBucket) {
+      hash.get_bucket(layout_, position) != static_cast<uint64_t>(slot) / kWordsPerBucket) {
     return make_corruption_error("the key of its record does not hash to this slot");
   }
+  if (layout_.get_partition(TRY(RecordReference(value).locate(layout_))) != hash.partition)
+    return make_corruption_error("its record is in another partition");
   if (key.kind == RecordKind::kName) {
     TRY(decode_name(record));
   } else if (key.kind == RecordKind::kLocks) {

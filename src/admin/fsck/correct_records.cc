@@ -28,8 +28,7 @@ class RecordCorrector {
         return false;
       set_record_checksum(layout_, record);
       // The overwrite guard, since extent nodes are freed.
-      TRY(txn_.add_to_write_set(
-          layout_.get_bucket(KeyHash::compute(layout_.get_geometry(), key).home_bucket)));
+      TRY(txn_.add_to_write_set(layout_.get_bucket(KeyHash::compute(layout_, key).home_bucket)));
     } else if (!correct_record(record)) {
       return false;
     }
@@ -52,7 +51,8 @@ class RecordCorrector {
   Result<RecordReference> replace_record(uint64_t reference, std::span<const std::byte> record) {
     const RecordReference old_reference(reference);
     TRY(allocator_.free_record(old_reference));
-    return allocator_.write_record(record, Priority::kEmergency, old_reference.get_heap());
+    return allocator_.get_partition(layout_.get_partition(slot_))
+        .write_record(record, Priority::kEmergency, old_reference.get_heap());
   }
 
   Result<bool> correct_shard_table(const InodeRecord& directory) {

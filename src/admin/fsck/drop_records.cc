@@ -9,7 +9,6 @@ namespace {
 
 // Returns the entry of `slot` without reading its record.
 Result<TableEntry> load_damaged_entry(Context& context, SlotIndex slot) {
-  const Geometry& geometry = context.layout.get_geometry();
   const uint64_t value = TRY(context.txn.load(context.layout.get_slot(slot)));
   TableEntry entry;
   entry.is_present = true;
@@ -17,10 +16,12 @@ Result<TableEntry> load_damaged_entry(Context& context, SlotIndex slot) {
   entry.slot = slot;
   entry.reference = RecordReference(value);
   // Only an overflow position needs the home bucket, from which it has a fixed distance.
-  const uint64_t distance = KeyHash().get_bucket(geometry, entry.position);
+  const Layout& layout = context.layout;
+  const uint64_t distance = KeyHash().get_bucket(layout, entry.position);
+  entry.hash = {.home_bucket = static_cast<uint64_t>(slot) / kWordsPerBucket,
+                .partition = layout.get_partition(slot)};
   entry.hash.home_bucket =
-      (static_cast<uint64_t>(slot) / kWordsPerBucket + geometry.bucket_count - distance) %
-      geometry.bucket_count;
+      entry.hash.get_neighbor(layout, layout.get_partition_bucket_count() - distance);
   return entry;
 }
 
@@ -41,10 +42,12 @@ Result<void> replace_by_orphan(Context& context, const DamagedOrphan& file) {
   const TableEntry attributes = TRY(find_entry(txn, {RecordKind::kExtendedAttributes, inode}));
   orphan.set_flag(kHasExtendedAttributes, attributes.is_present);
   TableEntry entry = TRY(load_damaged_entry(context, slot));
-  entry.hash = KeyHash::compute(context.layout.get_geometry(), {RecordKind::kInode, inode});
+  entry.hash = KeyHash::compute(context.layout, {RecordKind::kInode, inode});
   const auto bytes = txn.build_table_record({get_bytes(orphan).first(orphan.get_stored_size())});
-  TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, Priority::kNormal)),
-                  bytes));
+  TRY(store_entry(
+      txn, entry,
+      TRY(context.get_allocator(entry.hash.partition).write_record(bytes, Priority::kNormal)),
+      bytes));
   TRY(invalidate_guard(txn, entry));  // The overwrite guard, since the file's blocks will be freed.
   return set_reclaim_bit(txn, slot, true);
 }
@@ -56,7 +59,7 @@ Result<std::string> apply_step(Context& context, const DamagedName& name) {
   if (!is_restored) TRY(add_to_counts(context, shard, -1, 0));
   TableEntry entry = TRY(load_damaged_entry(context, name.slot));
   if (!name.hidden_base_name.empty()) {
-    entry.hash = KeyHash::compute(context.layout.get_geometry(),
+    entry.hash = KeyHash::compute(context.layout,
                                   {RecordKind::kName, name.directory, name.hidden_base_name});
     // Without an inode, this is a whiteout.
     Name replacement{.directory = name.directory,

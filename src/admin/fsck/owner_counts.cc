@@ -13,7 +13,7 @@ constexpr uint64_t kWordsPerBatch = 65536;
 
 OwnerCounts::OwnerCounts(const Layout& layout) : layout_(layout) {
   for (const Heap heap : kHeaps) {
-    accounts_[heap].capacity = layout.get_unit_count(heap);
+    accounts_[heap].capacity = layout.get_capacity(heap);
     is_claimed_[heap].resize(layout.get_unit_count(heap));
     is_reserved_[heap].resize(layout.get_unit_count(heap));
   }
@@ -34,8 +34,8 @@ Result<void> OwnerCounts::claim_units(Heap heap, uint64_t first_unit, uint64_t c
 
 Result<void> OwnerCounts::claim_reservations(ReconnectingConnection& connection) {
   constexpr uint32_t kWorkersPerBatch = kWordsPerBatch / kReservationSlotCount;
-  for (uint32_t first = 0; first < layout_.get_worker_count(); first += kWorkersPerBatch) {
-    const uint32_t count = std::min(layout_.get_worker_count() - first, kWorkersPerBatch);
+  for (uint32_t first = 0; first < layout_.get_worker_area_count(); first += kWorkersPerBatch) {
+    const uint32_t count = std::min(layout_.get_worker_area_count() - first, kWorkersPerBatch);
     std::vector<Word> words(size_t{count} * kReservationSlotCount);
     std::vector<PoolOperation> loads;
     for (uint32_t index = 0; index < count; ++index) {
@@ -97,7 +97,10 @@ Result<void> OwnerCounts::compare_with_bitmap(ReconnectingConnection& connection
       const uint64_t unit = start * kUnitsPerBitmapWord + index;
       const bool is_free = extract_bits(words[index / kUnitsPerBitmapWord].value,
                                         index % kUnitsPerBitmapWord, 1) == 0;
-      account.free += is_free ? 1 : 0;
+      const PartitionIndex partition = layout_.get_partition(heap, unit);
+      const bool exists =
+          unit - layout_.get_first_unit(heap, partition) < layout_.get_partition_capacity(heap);
+      account.free += is_free && exists ? 1 : 0;
       if (!is_free && !is_claimed_[heap][unit]) add_leaked_unit(heap, unit);
       if (is_free && is_claimed_[heap][unit] && first_mismatch) {
         first_mismatch =

@@ -4,11 +4,11 @@
 namespace poolfs {
 namespace {
 
-bool is_slot_of_key(const Geometry& geometry, const SlotWord& slot, const EntryKey& key) {
-  const auto hash = KeyHash::compute(geometry, key);
+bool is_slot_of_key(const Layout& layout, const SlotWord& slot, const EntryKey& key) {
+  const auto hash = KeyHash::compute(layout, key);
   const uint32_t position = get_slot_position(slot.word.value);
   return get_slot_tag(slot.word.value) == make_slot_tag(hash.fingerprint, position) &&
-         hash.get_bucket(geometry, position) == static_cast<uint64_t>(slot.slot) / kWordsPerBucket;
+         hash.get_bucket(layout, position) == static_cast<uint64_t>(slot.slot) / kWordsPerBucket;
 }
 
 }  // namespace
@@ -64,9 +64,7 @@ Result<void> CheckPass::plan_name_drops(std::vector<RepairStep>& steps) {
       ++summary.entry_count;
       ++summary.name_record_count;
       for (const DirectoryEntry& entry : base_entries) {
-        if (!is_slot_of_key(layout_.get_geometry(), slot,
-                            {RecordKind::kName, directory, entry.name}))
-          continue;
+        if (!is_slot_of_key(layout_, slot, {RecordKind::kName, directory, entry.name})) continue;
         name.hidden_base_name = entry.name;
         --summary.entry_count;
         if (TRY(is_name_of_base_inode(slot, entry))) {
@@ -85,7 +83,6 @@ Result<void> CheckPass::plan_name_drops(std::vector<RepairStep>& steps) {
 // Removes one name of each file. Nothing in a damaged record can be trusted, so the hash of the
 // inode's key identifies its slot.
 Result<void> CheckPass::plan_file_drops(std::vector<RepairStep>& steps) {
-  const Geometry& geometry = layout_.get_geometry();
   std::unordered_multimap<uint64_t, SlotWord> slots_by_fingerprint;
   for (const SlotWord& slot : damaged_slots_)
     slots_by_fingerprint.emplace(get_slot_tag(slot.word.value) / kProbePositionCount, slot);
@@ -98,11 +95,11 @@ Result<void> CheckPass::plan_file_drops(std::vector<RepairStep>& steps) {
         file != slots_with_damaged_extents_.end()) {
       slots.push_back(file->second);
     } else if (!std::ranges::binary_search(files_, inode, {}, &FileSummary::number)) {
-      const auto hash = KeyHash::compute(geometry, {RecordKind::kInode, inode});
+      const auto hash = KeyHash::compute(layout_, {RecordKind::kInode, inode});
       for (auto [match, end] = slots_by_fingerprint.equal_range(hash.fingerprint); match != end;
            ++match) {
         const auto& [slot, word] = match->second;
-        if (hash.get_bucket(geometry, get_slot_position(word.value)) ==
+        if (hash.get_bucket(layout_, get_slot_position(word.value)) ==
             static_cast<uint64_t>(slot) / kWordsPerBucket)
           slots.push_back(match->second);
       }
@@ -131,15 +128,14 @@ void CheckPass::plan_unnamed_tree_drops(std::vector<RepairStep>& steps) const {
 // Returns the number of the non-directory whose damaged inode `record` is in `slot`, or kNoInode.
 InodeNumber CheckPass::identify_damaged_file(const SlotWord& slot,
                                              const InodeRecord& record) const {
-  const Geometry& geometry = layout_.get_geometry();
   if (image_checksum_file_ != kNoInode && !is_base_inode(image_checksum_file_) &&
       !std::ranges::binary_search(files_, image_checksum_file_, {}, &FileSummary::number) &&
-      is_slot_of_key(geometry, slot, {RecordKind::kInode, image_checksum_file_})) {
+      is_slot_of_key(layout_, slot, {RecordKind::kInode, image_checksum_file_})) {
     return image_checksum_file_;
   }
   const Result<EntryKey> key = decode_key(get_bytes(record));
   const bool is_file = key && key->kind == RecordKind::kInode &&
-                       is_slot_of_key(geometry, slot, *key) &&
+                       is_slot_of_key(layout_, slot, *key) &&
                        !has_inode_summary(record.number, record.mode);
   return is_file ? record.number : kNoInode;
 }

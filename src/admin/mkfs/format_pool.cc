@@ -61,8 +61,9 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& su
   }
   TRY(write_image(layout.get_image()));
   for (uint32_t index = 0; index < layout.get_worker_count(); ++index) {
-    TRY(std::make_unique<Worker>(pool_context, WorkerIndex{index})
-            ->allocator->fill_emergency_reserve());
+    const auto worker = std::make_unique<Worker>(pool_context, WorkerIndex{index});
+    for (const PartitionIndex partition : layout.get_partitions())
+      TRY(worker->allocator->get_partition(partition).fill_emergency_reserve());
   }
   // Give each host word a random transaction ID. A process that paused while joining the previous
   // pool may expect a zero word, and its CAS must fail in this one (R1).

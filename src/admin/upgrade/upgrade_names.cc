@@ -82,7 +82,7 @@ Result<void> rewrite_name(Worker& worker, const Version1Name& name) {
   const auto bytes = TRY(convert_version1_record(txn, entry.record));
   const NameRecord record = TRY(decode_name(bytes)).record;
   // R8: a record that stays in its heap frees as much as it takes.
-  const RecordReference reference = TRY(worker.allocator->write_record(
+  const RecordReference reference = TRY(worker.allocator->get_partition({}).write_record(
       bytes, name.is_growing ? Priority::kNormal : Priority::kEmergency));
   TRY(worker.allocator->free_record(entry.reference));
   const PoolOffset page = TRY(locate_unit(txn.get_layout(), Heap::kPage, record.listing_page));

@@ -27,7 +27,8 @@ FileLock make_announcement(uint64_t key, LockType type, InodeNumber inode = kNoI
 }  // namespace
 
 bool UploadFile::should_share() const {
-  const uint64_t heap_size = access_.file_system.volume_->get_layout().get_data_heap().size;
+  const uint64_t heap_size =
+      access_.file_system.volume_->get_layout().get_capacity(Heap::kData) * kBlockSize;
   return !has_signature() &&
          declared_size_.value_or(UINT64_MAX) >= heap_size / kMinSharedSizeDivisor;
 }

@@ -142,7 +142,7 @@ Result<void> write_nodes(Context& context, const Inode& inode, Node entries, Ext
     const size_t start = entries.size() * index / node_count;
     const Node node = entries.subspan(start, entries.size() * (index + 1) / node_count - start);
     const auto bytes = context.txn.build_record({std::as_bytes(node)});
-    Allocator& allocator = context.get_allocator();
+    PartitionAllocator& allocator = context.get_allocator(inode.get_partition());
     // A small node takes a block if no record is free, since a file's spare blocks supply no
     // record.
     const bool uses_record =
@@ -261,7 +261,8 @@ Result<void> split_large_root(Context& context, Inode& inode) {
   // At least 2 leaves, to keep the invariant of replace_extents() that no root has a single child.
   const auto leaf_count =
       std::max<uint32_t>(2, divide_up(inode.root.size_bytes(), kSmallRecordSize));
-  if (!TRY(context.get_allocator().try_require(Heap::kRecord, leaf_count + kOtherRecordCount))) {
+  if (!TRY(context.get_allocator(inode.get_partition())
+               .try_require(Heap::kRecord, leaf_count + kOtherRecordCount))) {
     return {};
   }
   ExtentVector entries(context.txn.get_arena());

@@ -60,7 +60,7 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
                           std::span<const std::byte> data,
                           DataLifetime lifetime = DataLifetime::kAttempt,
                           Priority priority = Priority::kNormal) {
-  Allocator& allocator = context.get_allocator();
+  PartitionAllocator& allocator = context.get_allocator(inode.get_partition());
   const auto stage_bytes = [&](uint64_t unit, std::span<const std::byte> bytes) {
     const PoolOffset target = context.layout.get_unit(Heap::kData, unit);
     stage_block_checksums(context, unit, bytes);
@@ -237,7 +237,7 @@ Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
   // many blocks as the file has.
   if (offset == inode.record.size && offset >= kMinPreallocationSize &&
       context.worker.connection.is_remote()) {
-    context.get_allocator().expect_units(Heap::kData, offset / kBlockSize);
+    context.get_allocator(inode.get_partition()).expect_units(Heap::kData, offset / kBlockSize);
   }
   TRY(write_blocks(context, inode, new_size, offset, data, lifetime));
   inode.record.size = new_size;

@@ -129,7 +129,7 @@ Result<bool> create_image_checksum_file(Volume& volume) {
   OpenFile file(volume, O_RDWR);
   // It has no directory: the root may be sealed, or be a cache tree.
   TRY(volume.run({}, Access::kWrite, [&](Context& context) {
-    Inode inode = create_inode(context, S_IFREG, 0);
+    Inode inode = create_inode(context, PartitionIndex{0}, S_IFREG, 0);
     return store_unnamed_file(context, inode, file);
   }));
   TRY(append_checksums(file));

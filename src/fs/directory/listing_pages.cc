@@ -26,10 +26,18 @@ Result<Page> load_child(Context& context, const Page& parent, uint32_t slot) {
   return load_page(context, TRY(context.txn.load(get_page_slot(parent.address, slot))) ^ kHasPage);
 }
 
+// Returns the partition of the page with `header`, which is that of its parent.
+PartitionIndex get_page_partition(const Layout& layout, const PageHeader& header) {
+  if (!header.is_root) return layout.get_partition(Heap::kPage, header.parent);
+  return header.parent_slot == PageHeader::kWorkerSlot
+             ? layout.get_partition(WorkerIndex{header.parent})
+             : layout.get_partition(Heap::kLine, header.parent);
+}
+
 // Allocates a page with `header`, without storing the header. insert_below() stores it with the
 // first used slot.
 Result<Page> allocate_page(Context& context, const PageHeader& header) {
-  Allocator& allocator = context.get_allocator();
+  PartitionAllocator& allocator = context.get_allocator(get_page_partition(context.layout, header));
   Page page = TRY(load_page(context, TRY(allocator.allocate_unit(Heap::kPage, Priority::kNormal))));
   page.header = header;
   if (const auto next_page = allocator.get_next_unit(Heap::kPage)) {
@@ -45,7 +53,7 @@ Result<void> store_header(Context& context, const Page& page) {
 // Returns the word that refers to the root page with `root_header`.
 Result<PoolOffset> locate_root_word(const Layout& layout, const PageHeader& root_header) {
   if (root_header.parent_slot == PageHeader::kWorkerSlot &&
-      root_header.parent < layout.get_worker_count()) {
+      root_header.parent < layout.get_worker_area_count()) {
     return layout.get_overflow_root_word(WorkerIndex{root_header.parent});
   }
   return get_word_address(TRY(locate_unit(layout, Heap::kLine, root_header.parent)),
@@ -181,11 +189,10 @@ Result<ListingPosition> allocate_listing_slot(Context& context, const DirectoryS
   return position;
 }
 
-Result<ListingPosition> allocate_overflow_tree_slot(Context& context) {
+Result<ListingPosition> allocate_overflow_tree_slot(Context& context, PartitionIndex partition) {
   uint64_t index = 0;
-  return allocate_slot(
-      context, make_overflow_root_header(get_transaction_worker(context.txn.get_transaction_id())),
-      index);
+  return allocate_slot(context, make_overflow_root_header(context.txn.get_worker_area(partition)),
+                       index);
 }
 
 Result<void> store_listing_slot(Context& context, ListingPosition position,

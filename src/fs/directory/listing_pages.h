@@ -30,8 +30,8 @@ inline PageHeader make_overflow_root_header(WorkerIndex worker) {
 
 // Marks a slot as used. The caller then stores a record in it.
 Result<ListingPosition> allocate_listing_slot(Context& context, const DirectoryShard& shard);
-// Like allocate_listing_slot(), in the overflow tree of the attempt's worker.
-Result<ListingPosition> allocate_overflow_tree_slot(Context& context);
+// Like allocate_listing_slot(), in the overflow tree of the attempt's worker in `partition`.
+Result<ListingPosition> allocate_overflow_tree_slot(Context& context, PartitionIndex partition);
 Result<void> store_listing_slot(Context& context, ListingPosition position, RecordReference record);
 Result<void> free_listing_slot(Context& context, ListingPosition position);
 void prefetch_listing_slot(Context& context, ListingPosition position);

@@ -49,7 +49,8 @@ Result<void> write_name_record(Context& context, const DirectoryShard& shard, Na
                           .serial_number = name.serial_number};
   const auto bytes = context.txn.build_table_record(
       {get_bytes(record), std::as_bytes(std::span(name.entry_name))});
-  const RecordReference reference = TRY(context.get_allocator().write_record(bytes, priority));
+  const RecordReference reference =
+      TRY(context.get_allocator(name.entry.hash.partition).write_record(bytes, priority));
   if (bytes.size() <= kInodeSlotHintOffset) {
     const auto hint = context.txn.allocate_bytes(sizeof(uint32_t));
     copy_bytes(get_bytes(static_cast<uint32_t>(name.inode_slot)), hint);
@@ -72,7 +73,7 @@ Result<void> store_name(Context& context, const DirectoryShard& shard, Name& nam
   if (name.entry.is_present) {
     // R8: without space, a whiteout frees the record that it replaces at once, as if the removal
     // log had been released. A listing that needs that record restarts.
-    Allocator& allocator = context.get_allocator();
+    PartitionAllocator& allocator = context.get_allocator(name.entry.hash.partition);
     if (!name.exists() && context.priority == Priority::kEmergency &&
         !TRY(allocator.try_require(name.entry.reference.get_heap(), 1))) {
       return replace_name_without_log(context, shard, name);
@@ -139,7 +140,7 @@ Result<Inode> load_named_inode(Context& context, const Name& name) {
 Result<void> prefetch_name_change(Context& context, const Name& name) {
   if (!name.entry.is_present) return {};
   prefetch_listing_slot(context, name.listing_position);
-  return prefetch_removal_log(context.txn);
+  return prefetch_removal_log(context.txn, name.entry.hash.partition);
 }
 
 Result<void> bind_name(Context& context, const DirectoryShard& shard, Name& name,

@@ -8,10 +8,8 @@ namespace {
 constexpr uint32_t kPathGuardCount = 61;
 
 PoolOffset get_path_guard(const Layout& layout, InodeNumber directory, uint32_t index) {
-  const uint64_t home_bucket =
-      make_unique_entry(layout, {RecordKind::kInode, directory}).hash.home_bucket;
-  return layout.get_bucket((home_bucket + index % kPathGuardCount) %
-                           layout.get_geometry().bucket_count);
+  const auto hash = KeyHash::compute(layout, {RecordKind::kInode, directory});
+  return layout.get_bucket(hash.get_neighbor(layout, index % kPathGuardCount));
 }
 
 PoolOffset get_own_path_guard(const Context& context, InodeNumber directory) {

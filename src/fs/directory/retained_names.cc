@@ -22,16 +22,16 @@ constexpr uint64_t kCatchUpRemovalCount = 2;
 constexpr uint32_t kRequiredRecordCount = 8;
 constexpr uint32_t kRequiredPageCount = 2 * kMaxListingHeight;
 
-Result<void> add_copy(Context& context, std::span<const std::byte> record,
+Result<void> add_copy(Context& context, PartitionIndex partition, std::span<const std::byte> record,
                       const RetainedHeader& header) {
   const auto bytes = context.txn.build_record({get_bytes(header), record});
-  Allocator& allocator = context.get_allocator();
+  PartitionAllocator& allocator = context.get_allocator(partition);
   if (!TRY(allocator.try_require(Allocator::get_record_heap(bytes.size()), kRequiredRecordCount)) ||
       !TRY(allocator.try_require(Heap::kPage, kRequiredPageCount))) {
     return {};
   }
   const RecordReference copy = TRY(allocator.write_record(bytes, Priority::kNormal));
-  const ListingPosition position = TRY(allocate_overflow_tree_slot(context));
+  const ListingPosition position = TRY(allocate_overflow_tree_slot(context, partition));
   return context.txn.store(
       get_page_slot(context.layout.get_unit(Heap::kPage, position.page), position.slot),
       kHasRetainedName | copy.get_value());
@@ -40,9 +40,10 @@ Result<void> add_copy(Context& context, std::span<const std::byte> record,
 // The worker's previous removal may have loaded the request word before the request, and committed
 // after the listing's snapshot version, without a copy. So the first removal that sees a request
 // also copies the newest entries of the worker's removal log.
-Result<void> catch_up_with_request(Context& context, const Word& request_word) {
+Result<void> catch_up_with_request(Context& context, PartitionIndex partition,
+                                   const Word& request_word) {
   Transaction& txn = context.txn;
-  const WorkerIndex worker = get_transaction_worker(txn.get_transaction_id());
+  const WorkerIndex worker = txn.get_worker_area(partition);
   const PoolOffset removal_log_word = context.layout.get_removal_log_word(worker);
   const RemovalLogState removal_log =
       TRY(decode_removal_log_state(context.layout, TRY(txn.load(removal_log_word))));
@@ -56,7 +57,8 @@ Result<void> catch_up_with_request(Context& context, const Word& request_word) {
     const auto record =
         TRY(txn.copy_record(removal_log_word, RecordReference(TRY(txn.load(entry)))));
     if (!request.has_directory(TRY(decode_name(record)).record.parent)) continue;
-    TRY(add_copy(context, record, {{TRY(txn.load(entry + kWordSize))}, request.deadline}));
+    TRY(add_copy(context, partition, record,
+                 {{TRY(txn.load(entry + kWordSize))}, request.deadline}));
   }
   return {};
 }
@@ -119,12 +121,13 @@ Result<void> retain_name(Context& context, const Name& name, ShardVersion remove
     return {};
   }
   const bool is_remote = context.volume.is_remote();
-  if (!is_remote) TRY(catch_up_with_request(context, request_word));
+  if (!is_remote) TRY(catch_up_with_request(context, name.entry.hash.partition, request_word));
   if (!request.has_directory(name.directory)) return {};
   // A remote host's request word is cached. A later request may exist, with a later snapshot
   // version, so it cannot skip recently inserted records.
   if (!is_remote && TRY(is_inserted_after_snapshots(context, name))) return {};
-  return add_copy(context, name.entry.record, {remove_version, request.deadline});
+  return add_copy(context, name.entry.hash.partition, name.entry.record,
+                  {remove_version, request.deadline});
 }
 
 }  // namespace poolfs

@@ -68,8 +68,9 @@ std::pmr::vector<uint32_t> select_new_owners(Context& context,
   return owners;
 }
 
-Result<bool> has_space_for_shards(Context& context, size_t old_count, size_t added_count) {
-  Allocator& allocator = context.get_allocator();
+Result<bool> has_space_for_shards(Context& context, const Inode& directory, size_t old_count,
+                                  size_t added_count) {
+  PartitionAllocator& allocator = context.get_allocator(directory.get_partition());
   const Heap record_heap =
       Allocator::get_record_heap((old_count + added_count) * sizeof(ShardTableEntry));
   return TRY(allocator.try_require(Heap::kLine, added_count)) &&
@@ -102,14 +103,15 @@ Result<std::pair<uint32_t, uint32_t>> choose_shard(Context& context, const Inode
     if (context.worker.connection.generate_random() % ++own_shard_count == 0) shared_index = index;
   }
   const auto new_owners = select_new_owners(context, shards, own_shard_count);
-  if (!shards.empty() && (new_owners.empty() ||
-                          !TRY(has_space_for_shards(context, shards.size(), new_owners.size())))) {
+  if (!shards.empty() &&
+      (new_owners.empty() ||
+       !TRY(has_space_for_shards(context, directory, shards.size(), new_owners.size())))) {
     return std::pair(shared_index, shards[shared_index].line);
   }
   std::pmr::vector<ShardTableEntry> new_shards(shards.begin(), shards.end(), txn.get_arena());
   for (const uint32_t new_owner : new_owners) {
-    const uint32_t line =
-        TRY(context.get_allocator().allocate_unit(Heap::kLine, Priority::kNormal));
+    const uint32_t line = TRY(context.get_allocator(directory.get_partition())
+                                  .allocate_unit(Heap::kLine, Priority::kNormal));
     new_shards.push_back({line, new_owner});
   }
   const uint32_t own_line = new_shards[shards.size()].line;
@@ -156,7 +158,8 @@ Result<void> store_shards(Context& context, const Inode& directory,
   }
   if (shards.empty()) return txn.store(address, 0);
   const auto bytes = txn.build_record({std::as_bytes(shards)});
-  const RecordReference reference = TRY(context.get_allocator().write_record(bytes, priority));
+  const RecordReference reference =
+      TRY(context.get_allocator(directory.get_partition()).write_record(bytes, priority));
   txn.cache_copy(address, TRY(reference.locate(context.layout)), bytes);
   return txn.store(address, kHasRecord | make_checked_reference(context.layout, reference, bytes));
 }

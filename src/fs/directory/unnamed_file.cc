@@ -8,7 +8,7 @@ Result<void> store_unnamed_file(Context& context, Inode& inode, OpenFile& file) 
   inode.record.link_count = 0;
   inode.record.set_flag(kUnnamed);
   TRY(store_inode(context, inode));
-  prefetch_next_inode(context);
+  prefetch_next_inode(context, inode.get_partition());
   file.attributes = TRY(load_attributes(context, inode));
   return file.protect_inode(context, inode);
 }

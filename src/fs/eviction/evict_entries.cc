@@ -74,7 +74,8 @@ Result<void> fetch_mark_hints(Transaction& txn, Group group) {
 // Lets a remote host build the transaction of `group` from cached words, after about three batches.
 Result<void> fetch_group_hints(Transaction& txn, Group group) {
   const Layout& layout = txn.get_layout();
-  const WorkerIndex worker = get_transaction_worker(txn.get_transaction_id());
+  const WorkerIndex worker =
+      txn.get_worker_area(layout.get_partition(Heap::kPage, group.front()->listing_page));
   std::vector<EntryKey> keys;
   std::set<InodeNumber> directories;
   std::set<uint32_t> pages;
@@ -269,7 +270,10 @@ class GroupRemoval {
 Result<size_t> drop_open_files(Volume& volume, ReconnectingConnection& connection,
                                std::vector<const EvictionCandidate*>& candidates) {
   if (candidates.empty()) return 0;
-  const auto open_inodes = TRY(load_protected_inodes(connection, volume.get_hazards()));
+  PartitionSet partitions;
+  for (const EvictionCandidate* candidate : candidates)
+    partitions.insert(volume.get_layout().get_home_partition(candidate->inode));
+  const auto open_inodes = TRY(load_protected_inodes(connection, volume.get_hazards(), partitions));
   return std::erase_if(candidates, [&](const EvictionCandidate* candidate) {
     return std::ranges::binary_search(open_inodes, candidate->inode) ||
            volume.get_pending_accesses().find_entry(candidate->inode);

@@ -79,13 +79,15 @@ Result<InodeNumber> publish_image(Context& context, ImageRecord record,
 // Unlike a reclaimer, this counts hosts in every state: their kernels may have the image's name.
 Result<void> require_no_holder(Context& context, InodeNumber file) {
   ReconnectingConnection& connection = context.worker.connection;
-  TRY(context.volume.get_hazards().clear_slots(connection));
-  const std::vector<HostWords> hosts = TRY(load_host_table(connection));
+  const PartitionIndex partition = context.layout.get_home_partition(file);
+  TRY(context.volume.get_hazards().clear_slots(connection, PartitionSet::make(partition)));
+  const std::vector<HostWords> hosts = TRY(load_partition_hosts(connection, partition));
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostState state = hosts[index].get_record().state;
     if (state == HostState::kFree) continue;
     const auto is_selected = [index](uint32_t host) { return host == index; };
-    if (std::ranges::count(TRY(read_hazard_slots(connection, hosts, is_selected)), file) != 0) {
+    if (std::ranges::count(TRY(read_hazard_slots(connection, partition, hosts, is_selected)),
+                           file) != 0) {
       return make_error(EBUSY, "host {}, which is {}, uses the image", index,
                         get_host_state_name(state));
     }

@@ -26,7 +26,7 @@ Result<void> store_image_record(Context& context, const ImageRecord& record) {
   TableEntry entry = TRY(free_image_record(context, record.index));
   const auto bytes = context.txn.build_table_record({get_bytes(record)});
   const RecordReference reference =
-      TRY(context.get_allocator().write_record(bytes, context.priority));
+      TRY(context.get_allocator(entry.hash.partition).write_record(bytes, context.priority));
   return store_entry(context.txn, entry, reference, bytes);
 }
 

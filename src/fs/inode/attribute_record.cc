@@ -25,9 +25,10 @@ Result<void> store_extended_attributes(Context& context, Inode& inode,
                       "the extended attributes of a file would take {} bytes; the limit is {}",
                       content.size(), kMaxExtendedAttributesSize);
   }
-  Allocator& allocator = context.get_allocator();
+  PartitionAllocator& allocator =
+      context.get_allocator(context.layout.get_home_partition(inode.record.number));
   TableEntry entry = TRY(find_attribute_entry(context, inode));
-  if (entry.is_present) TRY(allocator.free_record(entry.reference));
+  if (entry.is_present) TRY(context.get_allocator().free_record(entry.reference));
   inode.record.set_flag(kHasExtendedAttributes, !attributes.empty());
   if (attributes.empty())
     return entry.is_present ? remove_entry(context.txn, entry) : Result<void>();

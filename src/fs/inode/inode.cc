@@ -44,8 +44,23 @@ uint32_t get_time_word_count(const Inode& inode) {
   return inode.is_directory() ? uint32_t{kShardTableWord} : kWordsPerLine;
 }
 
+// Returns the number with the home `partition` for the transaction ID that is `distance` after the
+// current one. In a partitioned pool, each ID has a range of kMaxPartitionCount numbers.
+InodeNumber make_inode_number(const Context& context, PartitionIndex partition, uint64_t distance) {
+  const TransactionId current_id = context.txn.get_transaction_id();
+  const uint64_t count = context.layout.get_partition_count();
+  const uint64_t sequence = get_transaction_sequence(current_id) + distance;
+  const uint64_t number =
+      kOverlayInodeBit | static_cast<uint64_t>(make_transaction_id(
+                             get_transaction_worker(current_id),
+                             count == 1 ? sequence : sequence * kMaxPartitionCount));
+  return InodeNumber{
+      count == 1 ? number : number + (count + to_integer(partition) - number % count) % count};
+}
+
 Result<void> allocate_line(Context& context, Inode& inode) {
-  inode.record.line = TRY(context.get_allocator().allocate_unit(Heap::kLine, Priority::kNormal));
+  inode.record.line = TRY(
+      context.get_allocator(inode.get_partition()).allocate_unit(Heap::kLine, Priority::kNormal));
   context.txn.prefetch(get_inode_word(context.layout, inode, kAccessTimeWord), kWordsPerLine);
   return {};
 }
@@ -101,16 +116,20 @@ Result<Inode> load_directory(Context& context, InodeNumber number) {
   return inode;
 }
 
-Inode create_inode(Context& context, uint32_t mode, uint32_t gid) {
-  // An inode number is a transaction ID of this worker: the successor of the ID of its previous
-  // creation, or for the first creation this attempt's ID. These strictly increase and never exceed
-  // the current ID, so no number repeats, even after a restart. The number is known one creation
-  // ahead, so prefetch_next_inode() can fetch its buckets.
-  const uint64_t transaction_number =
-      kOverlayInodeBit | static_cast<uint64_t>(context.txn.get_transaction_id());
-  const InodeNumber number = std::exchange(get_worker_state(context.worker).next_inode_number,
-                                           InodeNumber{transaction_number + 1})
-                                 .value_or(InodeNumber{transaction_number});
+Inode create_inode(Context& context, PartitionIndex partition, uint32_t mode, uint32_t gid) {
+  if (context.layout.places_inodes_at_random()) {
+    partition = PartitionIndex(context.worker.connection.generate_random() %
+                               context.layout.get_partition_count());
+  }
+  // An inode number is derived from a transaction ID of this worker: the successor of the ID of its
+  // previous creation in `partition`, or for the first creation this attempt's ID. These strictly
+  // increase and never exceed the current ID, so no number repeats, even after a restart. The
+  // number is known one creation ahead, so prefetch_next_inode() can fetch its buckets.
+  const InodeNumber next_number =
+      std::exchange(get_worker_state(context.worker).next_inode_numbers[to_integer(partition)],
+                    make_inode_number(context, partition, 1));
+  const InodeNumber number =
+      next_number != kNoInode ? next_number : make_inode_number(context, partition, 0);
   const Timestamp time = context.get_time();
   return {.record = {.number = number,
                      .mode = static_cast<uint16_t>(mode),
@@ -127,19 +146,20 @@ void prefetch_new_inode(Context& context, const Inode& inode) {
   for (const uint64_t bucket : {inode.entry.hash.home_bucket, inode.entry.hash.second_bucket}) {
     context.txn.prefetch(context.layout.get_bucket(bucket), kWordsPerBucket);
   }
-  if (const auto line = context.get_allocator().get_next_unit(Heap::kLine))
+  if (const auto line = context.get_allocator(inode.get_partition()).get_next_unit(Heap::kLine))
     context.txn.prefetch(context.layout.get_unit(Heap::kLine, *line), kWordsPerLine);
 }
 
-void prefetch_next_inode(Context& context) {
-  if (const auto number = get_worker_state(context.worker).next_inode_number)
-    prefetch_unique_entry(context.txn, {RecordKind::kInode, *number});
-  if (const auto line = context.get_allocator().get_next_unit(Heap::kLine))
+void prefetch_next_inode(Context& context, PartitionIndex partition) {
+  const InodeNumber number =
+      get_worker_state(context.worker).next_inode_numbers[to_integer(partition)];
+  if (number != kNoInode) prefetch_unique_entry(context.txn, {RecordKind::kInode, number});
+  if (const auto line = context.get_allocator(partition).get_next_unit(Heap::kLine))
     context.txn.refresh(context.layout.get_unit(Heap::kLine, *line), kWordsPerLine);
 }
 
 Result<void> store_inode(Context& context, Inode& inode) {
-  Allocator& allocator = context.get_allocator();
+  PartitionAllocator& allocator = context.get_allocator(inode.get_partition());
   TRY(count_usage_change(context, inode));
   const bool is_new = !inode.is_in_overlay();
   inode.record.kind =
@@ -152,7 +172,7 @@ Result<void> store_inode(Context& context, Inode& inode) {
   } else {
     const bool is_same_heap = inode.entry.reference.get_heap() == Allocator::get_record_heap(size);
     priority = is_same_heap ? Priority::kEmergency : context.priority;
-    TRY(allocator.free_record(inode.entry.reference));
+    TRY(context.get_allocator().free_record(inode.entry.reference));
   }
 
   const auto bytes = context.txn.build_table_record({header, std::as_bytes(inode.root)});

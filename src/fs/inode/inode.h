@@ -26,6 +26,8 @@ struct Inode {
 
   bool is_directory() const { return S_ISDIR(record.mode); }
   bool is_in_overlay() const { return entry.is_present; }
+  // Of the record, the line and the blocks. Meaningless for a sealed inode.
+  PartitionIndex get_partition() const { return entry.hash.partition; }
   uint32_t get_serial_number() const {
     return image_serial_number != 0 ? image_serial_number : record.get_serial_number();
   }
@@ -39,12 +41,13 @@ Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number);
 Result<Inode> load_directory(Context& context, InodeNumber number);
 Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry);
 
-// Returns an inode with one link that store_inode() will insert.
-Inode create_inode(Context& context, uint32_t mode, uint32_t gid);
+// Returns an inode with one link that store_inode() will insert. `partition` is that of its name.
+Inode create_inode(Context& context, PartitionIndex partition, uint32_t mode, uint32_t gid);
 // Prefetches the words that store_inode() will load for `inode`, which is from create_inode().
 void prefetch_new_inode(Context& context, const Inode& inode);
-// Lets this attempt's commit fetch the words that the worker's next creation will write.
-void prefetch_next_inode(Context& context);
+// Lets this attempt's commit fetch the words that the worker's next creation in `partition` will
+// write.
+void prefetch_next_inode(Context& context, PartitionIndex partition);
 // Writes a new record. For a base inode this is the copy-up.
 Result<void> store_inode(Context& context, Inode& inode);
 // R9: if `inode` is an orphan, adds its table slot to the write set. A reclaimer may have scanned

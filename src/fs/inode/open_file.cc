@@ -23,13 +23,20 @@ Result<void> OpenFile::protect_inode(Context& context, const Inode& inode) {
   // With cached words, an open can get here without having sent a batch. Wait for the server before
   // taking a hazard slot: none can be cleared during an outage, so failed opens would use them all
   // up.
-  if (context.worker.connection.is_remote()) TRY(context.worker.connection.ensure_ready());
-  TRY(renew_expired_lease(context));
-  if (hazard_slot == nullptr) hazard_slot = TRY(volume.get_hazards().acquire_slot());
+  const PartitionIndex partition = context.layout.get_home_partition(inode.record.number);
+  if (context.worker.connection.is_remote()) TRY(context.worker.connection.ensure_ready(partition));
+  TRY(renew_expired_lease(context, partition));
+  if (hazard_slot != nullptr && hazard_slot->partition != partition) {
+    // An earlier attempt has found another inode.
+    hazard_slot->inode.store(kNoInode, std::memory_order_release);
+    volume.get_hazards().release_uncleared_slot(*std::exchange(hazard_slot, nullptr));
+    context.txn.forget_stored_hazard();
+  }
+  if (hazard_slot == nullptr) hazard_slot = TRY(volume.get_hazards().acquire_slot(partition));
   hazard_slot->inode.store(inode.record.number, std::memory_order_release);
-  TRY(context.host.raise_hazard_count(context.worker.connection, hazard_slot->index));
+  TRY(context.host.raise_hazard_count(context.worker.connection, partition, hazard_slot->index));
   context.txn.stage_hazard(
-      context.layout.get_hazard_slot(context.host.get_index(), hazard_slot->index),
+      context.layout.get_hazard_slot(context.host.get_index(), hazard_slot->index, partition),
       to_integer(inode.record.number));
   return {};
 }

@@ -166,7 +166,10 @@ Result<void> Maintenance::watch_hosts(const std::stop_token& stop_token) {
 // transaction.
 Result<void> Maintenance::protect_open_inodes(const std::stop_token& stop_token) {
   const Caller caller{.stop_token = stop_token};
-  for (const InodeNumber number : volume_.get_hazards().copy_slots()) {
+  std::vector<InodeNumber> numbers;
+  for (const PartitionIndex partition : volume_.get_layout().get_partitions())
+    std::ranges::copy(volume_.get_hazards().copy_slots(partition), std::back_inserter(numbers));
+  for (const InodeNumber number : numbers) {
     if (number == kNoInode) continue;
     auto result = volume_.run(caller, Access::kRead, [&](Context& context) -> Result<void> {
       return invalidate_orphan(context, TRY(load_inode(context, number)));

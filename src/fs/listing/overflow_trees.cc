@@ -55,11 +55,13 @@ Result<void> release_copies(Volume& volume, const std::stop_token& stop_token,
 Result<std::vector<ShardRoot>> load_overflow_roots(ReconnectingConnection& connection,
                                                    std::optional<HostIndex> host) {
   const Layout& layout = connection.get_layout();
-  std::vector<Word> words(host ? layout.get_geometry().workers_per_host
-                               : layout.get_worker_count());
-  auto loads = make_worker_loads(words, [&](WorkerIndex worker) {
+  const uint32_t count = host ? layout.get_geometry().workers_per_host : layout.get_worker_count();
+  std::vector<Word> words(size_t{count} * layout.get_partition_count());
+  auto loads = make_worker_loads(words, [&](WorkerIndex position) {
+    const auto index = static_cast<uint32_t>(position);
     return layout.get_overflow_root_word(
-        host ? layout.get_worker(*host, static_cast<uint32_t>(worker)) : worker);
+        layout.get_worker_area(layout.get_worker(host.value_or(HostIndex{0}), index % count),
+                               PartitionIndex{index / count}));
   });
   // A word that is still not clean is damaged. Its tree counts as empty, since no transaction can
   // add to it.

@@ -54,7 +54,7 @@ class GrantAttempt {
   // the other.
   Result<bool> is_delayed_by(const LockEntry& entry, const LockEntry& request) {
     if (entry.state != LockState::kWaiting || !are_incompatible(entry, request) ||
-        TRY(load_owner_state(context_, entry)) != HostState::kLive) {
+        TRY(load_owner_state(context_, set_, entry)) != HostState::kLive) {
       return false;
     }
     return std::ranges::none_of(locks_, [&](const LockEntry& lock) {
@@ -71,7 +71,7 @@ class GrantAttempt {
       if (!has_timed_out) {
         if (std::exchange(waiter.predecessor, entry) != entry)
           waiter.delay = waiter.ready_delay = {};
-        waiter.status = TRY(find_live_conflict(context_, locks_, entry))
+        waiter.status = TRY(find_live_conflict(context_, set_, locks_, entry))
                             ? WaiterStatus::kBehindBlockedWaiter
                             : WaiterStatus::kBehindReadyWaiter;
         const auto timeout =
@@ -107,7 +107,8 @@ class GrantAttempt {
     const bool is_new =
         std::exchange(waiter.status, WaiterStatus::kBehindHolder) == WaiterStatus::kNew;
     LockEntry request = make_request(waiter);
-    const std::optional<LockEntry> holder = TRY(find_live_conflict(context_, locks_, request));
+    const std::optional<LockEntry> holder =
+        TRY(find_live_conflict(context_, set_, locks_, request));
     if (!holder && TRY(accept_handoff(waiter, request))) {
       waiter.status = WaiterStatus::kGranted;
       ++grant_count_;
@@ -156,7 +157,7 @@ class GrantAttempt {
         {reinterpret_cast<const char*>(set_.locks.data()), std::span(set_.locks).size_bytes()});
     std::set<PoolOffset> addresses;
     for (auto entry = locks_.begin(); entry != locks_.end(); ++entry) {
-      addresses.insert(context_.layout.get_host_word(entry->host));
+      addresses.insert(get_owner_word(context_.layout, set_.inode, *entry));
       if (!is_own_entry(*entry)) continue;
       outcome.has_queue_entries = true;
       const size_t count = std::count_if(locks_.begin(), entry, [&](const LockEntry& other) {

@@ -62,7 +62,7 @@ Result<bool> LockQueue::has_queued_waiter(const File& file, const std::stop_toke
     const LockSet set = TRY(load_locks(context, file.state_->get_inode_number()));
     for (const LockEntry& entry : set.locks) {
       if (entry.state != LockState::kWaiting) continue;
-      if (TRY(load_owner_state(context, entry)) == HostState::kLive) return true;
+      if (TRY(load_owner_state(context, set, entry)) == HostState::kLive) return true;
     }
     return false;
   };

@@ -74,23 +74,29 @@ LockVector apply_request(const LockVector& locks, const LockEntry& request) {
   return result;
 }
 
-// A small lock record takes a block if no record is free, since a page fault and a directory's
-// flock() cannot report ENOLCK. R8: one that replaces a block must not take an emergency record.
-Result<Heap> choose_heap(Context& context, size_t lock_count, bool is_record_replaced) {
-  const Heap heap = Allocator::get_record_heap(sizeof(LockRecord) + lock_count * sizeof(LockEntry));
-  if (heap != Heap::kRecord || is_record_replaced) return heap;
-  return TRY(context.get_allocator().try_require(Heap::kRecord, 1)) ? heap : Heap::kData;
+PartitionAllocator& get_allocator(const Context& context, const LockSet& set) {
+  return context.get_allocator(context.layout.get_home_partition(set.inode));
 }
 
-Result<bool> has_space_for(Context& context, size_t lock_count) {
+// A small lock record takes a block if no record is free, since a page fault and a directory's
+// flock() cannot report ENOLCK. R8: one that replaces a block must not take an emergency record.
+Result<Heap> choose_heap(Context& context, const LockSet& set, size_t lock_count,
+                         bool is_record_replaced) {
+  const Heap heap = Allocator::get_record_heap(sizeof(LockRecord) + lock_count * sizeof(LockEntry));
+  if (heap != Heap::kRecord || is_record_replaced) return heap;
+  return TRY(get_allocator(context, set).try_require(Heap::kRecord, 1)) ? heap : Heap::kData;
+}
+
+Result<bool> has_space_for(Context& context, const LockSet& set, size_t lock_count) {
   if (lock_count > kMaxLockRecords * kLocksPerRecord) return false;
   PerHeap<uint32_t> unit_counts;
   for (size_t start = 0; start < lock_count; start += kLocksPerRecord) {
     const size_t count = std::min(lock_count - start, kLocksPerRecord);
-    ++unit_counts[TRY(choose_heap(context, count, false))];
+    ++unit_counts[TRY(choose_heap(context, set, count, false))];
   }
   for (const Heap heap : kHeaps) {
-    if (unit_counts[heap] > 0 && !TRY(context.get_allocator().try_require(heap, unit_counts[heap])))
+    if (unit_counts[heap] > 0 &&
+        !TRY(get_allocator(context, set).try_require(heap, unit_counts[heap])))
       return false;
   }
   return true;
@@ -98,7 +104,7 @@ Result<bool> has_space_for(Context& context, size_t lock_count) {
 
 Result<void> remove_excess_queue_entries(Context& context, const LockSet& set, LockVector& locks) {
   if (locks.size() <= set.locks.size() || std::ranges::none_of(locks, &LockEntry::is_queued) ||
-      TRY(has_space_for(context, locks.size()))) {
+      TRY(has_space_for(context, set, locks.size()))) {
     return {};
   }
   for (auto entry = locks.end(); entry != locks.begin() && locks.size() > set.locks.size();) {
@@ -117,7 +123,7 @@ Result<void> keep_entry_indices(Context& context, const LockSet& set, LockVector
   for (LockEntry& entry : result) {
     if (const auto match = std::ranges::find(locks, entry); match != locks.end()) {
       locks.erase(match);
-    } else if (TRY(load_owner_state(context, entry)) == HostState::kDead) {
+    } else if (TRY(load_owner_state(context, set, entry)) == HostState::kDead) {
       abandoned_entries.push_back(&entry);
     } else {
       gaps.push_back(&entry);
@@ -161,7 +167,7 @@ Result<void> store_locks(Context& context, LockSet& set, LockVector& locks) {
   if (std::ranges::equal(locks, set.locks)) return {};
   // R8: closing a gap rewrites every later record, for which the emergency reserve is too small.
   if (locks.size() > kLocksPerRecord && locks.size() <= set.locks.size() &&
-      !TRY(has_space_for(context, locks.size()))) {
+      !TRY(has_space_for(context, set, locks.size()))) {
     TRY(keep_entry_indices(context, set, locks));
   }
   const size_t record_count = divide_up(locks.size(), kLocksPerRecord);
@@ -185,9 +191,9 @@ Result<void> store_locks(Context& context, LockSet& set, LockVector& locks) {
           locks.size() <= set.locks.size() ? Priority::kEmergency : Priority::kNormal;
       const bool is_record_replaced = priority == Priority::kEmergency && was_present &&
                                       entry.reference.get_heap() == Heap::kRecord;
-      const Heap heap = TRY(choose_heap(context, part.size(), is_record_replaced));
-      TRY(store_entry(txn, entry, TRY(context.get_allocator().write_record(bytes, priority, heap)),
-                      bytes));
+      const Heap heap = TRY(choose_heap(context, set, part.size(), is_record_replaced));
+      TRY(store_entry(txn, entry,
+                      TRY(get_allocator(context, set).write_record(bytes, priority, heap)), bytes));
     } else if (was_present) {
       TRY(remove_entry(txn, entry));
     }
@@ -216,17 +222,17 @@ Result<bool> remove_first_locks(Context& context, InodeNumber inode,
   return record_index.has_value();
 }
 
-Result<HostState> load_owner_state(Context& context, const LockEntry& lock) {
+Result<HostState> load_owner_state(Context& context, const LockSet& set, const LockEntry& lock) {
   if (lock.incarnation == get_incarnation(context)) return HostState::kLive;
   const auto record =
-      HostRecord::decode(TRY(context.txn.load(context.layout.get_host_word(lock.host))));
+      HostRecord::decode(TRY(context.txn.load(get_owner_word(context.layout, set.inode, lock))));
   return record.is_joined_as(lock.incarnation) ? record.state : HostState::kDead;
 }
 
 Result<LockVector> select_unabandoned_locks(Context& context, const LockSet& set) {
   LockVector locks(context.txn.get_arena());
   for (const LockEntry& lock : set.locks) {
-    if (TRY(load_owner_state(context, lock)) != HostState::kDead) locks.push_back(lock);
+    if (TRY(load_owner_state(context, set, lock)) != HostState::kDead) locks.push_back(lock);
   }
   return locks;
 }
@@ -260,12 +266,13 @@ Result<void> check_not_broken(const Context& context, const OpenFile& file, cons
   return {};
 }
 
-Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockVector& locks,
+Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockSet& set,
+                                                    const LockVector& locks,
                                                     const LockEntry& request) {
   std::optional<LockEntry> conflict;
   for (const LockEntry& lock : locks) {
     if (!conflicts_with(lock, request)) continue;
-    if (TRY(load_owner_state(context, lock)) != HostState::kLive) continue;
+    if (TRY(load_owner_state(context, set, lock)) != HostState::kLive) continue;
     if (lock.close_sequence == 0) return lock;
     if (!conflict) conflict = lock;
   }
@@ -285,10 +292,12 @@ LockEntry merge_owner_range(const LockVector& locks, LockEntry lock) {
 
 Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,
                            const LockEntry& request) {
-  if (request.type != LockType::kUnlock) TRY(renew_expired_lease(context));
+  if (request.type != LockType::kUnlock)
+    TRY(renew_expired_lease(context, context.layout.get_home_partition(file.get_inode_number())));
   for (LockEntry& other : locks) {
     if (!conflicts_with(other, request)) continue;
-    TRY(context.txn.add_to_write_set(context.layout.get_host_word(other.host)));
+    TRY(context.txn.add_to_write_set(
+        get_owner_word(context.layout, file.get_inode_number(), other)));
     other.state = LockState::kBroken;
   }
   // Set this before the commit. Otherwise a concurrent write through `file` could skip

@@ -16,6 +16,11 @@ struct LockSet {
   LockVector locks;
 };
 
+// The host record that decides about `lock`, which is set on `inode`.
+inline PoolOffset get_owner_word(const Layout& layout, InodeNumber inode, const LockEntry& lock) {
+  return layout.get_host_word(lock.host, layout.get_home_partition(inode));
+}
+
 // Lets a remote host fetch what load_locks() needs with its next batch, if `inode` has no locks.
 void prefetch_locks(Context& context, InodeNumber inode);
 Result<LockSet> load_locks(Context& context, InodeNumber inode);
@@ -31,7 +36,7 @@ inline uint64_t get_incarnation(const Context& context) {
   return context.host.get_pool_context().incarnation;
 }
 // Returns kDead for any incarnation that has ended.
-Result<HostState> load_owner_state(Context& context, const LockEntry& lock);
+Result<HostState> load_owner_state(Context& context, const LockSet& set, const LockEntry& lock);
 Result<LockVector> select_unabandoned_locks(Context& context, const LockSet& set);
 
 inline LockKind get_lock_kind(const FileLock& lock) {
@@ -60,7 +65,8 @@ inline bool is_set_through(const LockEntry& lock, const OpenFile& file) {
 Result<void> check_not_broken(const Context& context, const OpenFile& file, const LockSet& set);
 // Returns the oldest lock that a live host holds in conflict with `request`. Returns a lock whose
 // handle is being closed only if there is no other.
-Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockVector& locks,
+Result<std::optional<LockEntry>> find_live_conflict(Context& context, const LockSet& set,
+                                                    const LockVector& locks,
                                                     const LockEntry& request);
 // Extends `lock` over the adjacent entries that its owner has set through other handles.
 LockEntry merge_owner_range(const LockVector& locks, LockEntry lock);

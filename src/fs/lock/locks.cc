@@ -37,7 +37,7 @@ Result<bool> is_obsolete_writer_mark(Context& context, const LockEntry& lock) {
 Result<void> check_no_foreign_mark(Context& context, const LockSet& set, LockKind kind) {
   for (const LockEntry& lock : set.locks) {
     if (lock.kind != kind || lock.incarnation == get_incarnation(context)) continue;
-    if (TRY(load_owner_state(context, lock)) == HostState::kLive &&
+    if (TRY(load_owner_state(context, set, lock)) == HostState::kLive &&
         !TRY(is_obsolete_writer_mark(context, lock))) {
       return make_error(ETXTBSY, "host {} is {} the file", static_cast<uint32_t>(lock.host),
                         kind == LockKind::kExecution ? "running" : "writing");
@@ -56,7 +56,8 @@ Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
     TRY(check_no_foreign_mark(context, set, LockKind::kWriter));
   }
   const LockEntry request = make_lock_entry(context, file, lock, kind);
-  if (const auto conflict = TRY(find_live_conflict(context, set.locks, request))) return conflict;
+  if (const auto conflict = TRY(find_live_conflict(context, set, set.locks, request)))
+    return conflict;
   LockVector locks = TRY(select_unabandoned_locks(context, set));
   for (LockEntry& other : locks) {
     if (kind == LockKind::kWriter && other.kind == kind && other.incarnation != request.incarnation)
@@ -266,7 +267,7 @@ Result<std::optional<FileLock>> File::find_conflicting_lock(const Caller& caller
     incarnation = get_incarnation(context);
     const LockSet set = TRY(load_locks(context, state_->get_inode_number()));
     const auto conflict = TRY(find_live_conflict(
-        context, set.locks, make_lock_entry(context, *state_, lock, get_lock_kind(lock))));
+        context, set, set.locks, make_lock_entry(context, *state_, lock, get_lock_kind(lock))));
     return conflict ? std::optional(merge_owner_range(set.locks, *conflict)) : std::nullopt;
   };
   const std::optional<LockEntry> conflict = TRY(find_lasting_conflict(
@@ -283,7 +284,7 @@ Result<bool> MountSupport::has_intact_locks(File& file, const Caller& caller) {
     const LockSet set = TRY(load_locks(context, file.state_->get_inode_number()));
     if (!check_not_broken(context, *file.state_, set)) return false;
     // Otherwise any host could break the locks until the next heartbeat.
-    TRY(renew_expired_lease(context));
+    TRY(renew_expired_lease(context, context.layout.get_home_partition(set.inode)));
     return true;
   });
 }

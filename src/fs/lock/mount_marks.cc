@@ -34,7 +34,7 @@ Result<uint64_t> set_mark(Context& context, InodeNumber directory) {
                      .host = context.host.get_index(),
                      .type = LockType::kShared,
                      .kind = LockKind::kMount});
-    TRY(renew_expired_lease(context));
+    TRY(renew_expired_lease(context, context.layout.get_home_partition(set.inode)));
     if (may_have_mount_mark(inode)) {
       TRY(add_entry_to_write_set(context.txn, inode.entry));
     } else {
@@ -60,14 +60,14 @@ Result<void> check_no_mount_mark(Context& context, const Inode& inode, MarkOwner
         (owner == MarkOwner::kOtherHost && is_own_mark(context, lock))) {
       continue;
     }
-    const HostState state = TRY(load_owner_state(context, lock));
+    const HostState state = TRY(load_owner_state(context, set, lock));
     if (state == HostState::kLive) {
       return make_error(EBUSY, "host {} has a mount at or below the directory",
                         static_cast<uint32_t>(lock.host));
     }
     // R2: the commit must fail if that host has renewed its lease by then.
     if (state == HostState::kExpired)
-      TRY(context.txn.add_to_write_set(context.layout.get_host_word(lock.host)));
+      TRY(context.txn.add_to_write_set(get_owner_word(context.layout, set.inode, lock)));
   }
   return {};
 }

@@ -29,7 +29,8 @@ struct ClosedFile {
     auto result =
         volume.run_with_worker(WorkerKind::kReader, stop_token, [this](const WorkerLease& lease) {
           auto write = PoolOperation::make_write(
-              volume.get_layout().get_hazard_slot(lease.host.get_index(), hazard_slot->index),
+              volume.get_layout().get_hazard_slot(lease.host.get_index(), hazard_slot->index,
+                                                  hazard_slot->partition),
               get_bytes(kNoInode));
           return lease.worker.connection.execute_private_writes({&write, 1});
         });

@@ -47,9 +47,8 @@ Result<Attributes> create_child(Volume& volume, const Caller& caller, InodeNumbe
 void prefetch_creation(Context& context, InodeNumber parent, std::string_view entry_name) {
   prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
   // A write to the new file probably follows, so prefetch the block that it will allocate.
-  const auto block =
-      context.txn.get_worker() ? context.get_allocator().get_next_unit(Heap::kData) : std::nullopt;
-  if (block)
+  if (!context.txn.get_worker() || context.layout.is_partitioned()) return;
+  if (const auto block = context.get_allocator(PartitionIndex{0}).get_next_unit(Heap::kData))
     context.txn.prefetch_memory({context.layout.get_unit(Heap::kData, *block), kBlockSize});
 }
 
@@ -70,7 +69,7 @@ std::pair<uint32_t, uint32_t> compute_child_mode_and_group(const Caller& caller,
 Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_t mode) {
   TRY(check_may_create(context.caller, directory));
   const auto [child_mode, gid] = compute_child_mode_and_group(context.caller, directory, mode);
-  Inode inode = create_inode(context, child_mode, gid);
+  Inode inode = create_inode(context, directory.get_partition(), child_mode, gid);
   inode.record.cache_tree = directory.record.cache_tree;
   context.space_consumer = {directory.record.cache_tree};
   if (inode.is_directory()) {
@@ -85,7 +84,7 @@ Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, 
   TRY(bind_name(context, TRY(enter_shard(context, directory)), name, inode));
   context.effects.cache_event = {name.cache_tree, CacheEvent::kNone,
                                  context.caller.looks_up_new_names};
-  prefetch_next_inode(context);
+  prefetch_next_inode(context, inode.get_partition());
   Attributes attributes = get_partial_attributes(inode);
   attributes.access_time = attributes.modify_time = attributes.change_time =
       inode.initial_times[kChangeTimeWord];

@@ -108,7 +108,8 @@ class DirectoryLister {
       const auto run_with_priority =
           [&](ReconnectingConnection& connection) -> Result<SharedState> {
         PriorityRequest request(connection);
-        TRY(request.publish_words({}, kMaxPriorityRequestTimeout));
+        TRY(request.publish_words(volume_.get_layout().get_home_partition(directory_), {},
+                                  kMaxPriorityRequestTimeout));
         Result<SharedState> result = run();
         if (request.is_published()) request.withdraw_words();
         return result;

@@ -19,7 +19,7 @@ namespace poolfs {
 Result<Target> find_target(Context& context, const Inode& directory, std::string_view entry_name,
                            PublishCondition condition) {
   if (is_dot_or_dot_dot(entry_name)) return make_error(EISDIR);
-  TRY(prefetch_removal_log(context.txn));
+  TRY(prefetch_removal_log(context.txn, directory.get_partition()));
   Target target{TRY(find_name(context, directory, entry_name, DependentReadScope::kRemoval))};
   TRY(check_may_create(context.caller, directory));
   if (target.name.exists()) {
@@ -43,7 +43,7 @@ Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& targ
   if (target.replaced) TRY(drop_link(context, target.name, *target.replaced));
   TRY(bind_name(context, shard, target.name, inode));
   context.effects.cache_event = CacheEvent::make(CacheEvent::kStore, inode.record);
-  prefetch_next_inode(context);
+  prefetch_next_inode(context, inode.get_partition());
   return inode.record.number;
 }
 

@@ -76,7 +76,8 @@ Result<void> require_condition(Context& context, const Inode& inode,
   // Refuse a file that is open on any host: its last-use time may still be pending there. A host
   // stores that time before it clears the hazard slot.
   if (std::ranges::binary_search(
-          TRY(load_protected_inodes(context.worker.connection, context.volume.get_hazards())),
+          TRY(load_protected_inodes(context.worker.connection, context.volume.get_hazards(),
+                                    PartitionSet::make(inode.get_partition()))),
           inode.record.number)) {
     return make_error(EBUSY);
   }

@@ -19,6 +19,11 @@ Result<void> BlockLoan::complete_abandoned_loan(Volume& volume, Host& host) {
   return BlockLoan(volume, writer, *record).complete_loan();
 }
 
+PartitionAllocator& BlockLoan::get_partition_allocator() const {
+  return writer_.worker.allocator->get_partition(
+      volume_.get_layout().get_home_partition(record_.inode));
+}
+
 Result<void> BlockLoan::begin_loan(BlockRange data_blocks, uint64_t spare_count) {
   record_.first_block = data_blocks.first;
   record_.end_block = data_blocks.end;
@@ -94,7 +99,7 @@ Result<void> BlockLoan::return_all_blocks() {
   // them, or else the file of the writer's next loan would.
   if (spare_count > 0) {
     std::ignore = borrow_blocks(
-        kSpareBlocks, writer_.worker.allocator->count_missing_emergency_units(Heap::kData));
+        kSpareBlocks, get_partition_allocator().count_missing_emergency_units(Heap::kData));
   }
   writer_.worker.allocator->set_keeps_surplus(false);
   return {};
@@ -104,7 +109,7 @@ Result<void> BlockLoan::return_all_blocks() {
 // extents. Blocks that have been written meanwhile are skipped.
 Result<void> BlockLoan::return_blocks(BlockRange range, uint64_t max_count) {
   const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
-    const uint64_t count = context.get_allocator().count_available_units(Heap::kData);
+    const uint64_t count = get_partition_allocator().count_available_units(Heap::kData);
     if (count == 0) return BlockRange{range.end, range.end};
     Inode inode = TRY(load_unrecovered_inode(context, record_.inode));
     const Extent hole =

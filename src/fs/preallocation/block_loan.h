@@ -36,6 +36,7 @@ class BlockLoan {
   static Result<void> complete_deferred_loan(Volume& volume, const WorkerLease& writer);
 
  private:
+  PartitionAllocator& get_partition_allocator() const;
   BlockLoan(Volume& volume, const WorkerLease& writer, const LoanRecord& record)
       : volume_(volume), writer_(writer), record_(record) {
     assume_all_borrowed();

@@ -177,8 +177,13 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
         return hole_count + spare.end - spare.first;
       }));
   const auto has_free_space = [&]() -> Result<bool> {
+    const auto load_usage = [&](ReconnectingConnection& connection) {
+      return load_partition_usage(
+          connection,
+          PartitionSet::make(volume.get_layout().get_home_partition(file_.get_inode_number())));
+    };
     const Usage usage =
-        TRY(volume.run_with_connection(caller_.stop_token, load_heap_usage))[Heap::kData];
+        TRY(volume.run_with_connection(caller_.stop_token, load_usage)).front()[Heap::kData];
     return missing_count <= usage.capacity - usage.used;
   };
   if (TRY(has_free_space())) return {};

@@ -21,7 +21,7 @@ Result<void> copy_base_blocks(Context& context, Inode& inode, BlockRange range) 
 }
 
 Result<void> map_unwritten_blocks(Context& context, Inode& inode, BlockRange range) {
-  Allocator& allocator = context.get_allocator();
+  PartitionAllocator& allocator = context.get_allocator(inode.get_partition());
   TRY(allocator.require(Heap::kData, range.end - range.first, Priority::kNormal));
   ExtentVector extents(context.txn.get_arena());
   for (uint64_t block = range.first; block < range.end; block += extents.back().block_count) {
@@ -87,7 +87,7 @@ Result<BlockRange> free_unwritten_blocks(Context& context, Inode& inode, BlockRa
 }
 
 BlockUsage get_block_usage(Context& context, const Inode& inode) {
-  const Allocator& allocator = context.get_allocator();
+  const PartitionAllocator& allocator = context.get_allocator(inode.get_partition());
   return {inode.record.block_count,
           allocator.count_available_units(Heap::kData) + allocator.count_freed_units(Heap::kData)};
 }

@@ -127,7 +127,8 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
   }
   TRY(prefetch_leaves(txn, inodes));
   const Allocator& allocator = context.get_allocator();
-  const uint64_t max_block_count = context.layout.get_unit_count(Heap::kData) / kMaxFreedDivisor;
+  const uint64_t max_block_count =
+      context.layout.get_partition_capacity(Heap::kData) / kMaxFreedDivisor;
   for (std::optional<Inode>& inode : inodes) {
     const Word& scanned_word = group[outcomes.size()].word;
     outcomes.push_back(inode ? TRY(reclaim_inode(context, *inode, scanned_word, protected_inodes))
@@ -147,9 +148,12 @@ Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_t
                                    std::span<const SlotWord> slots, ReclaimProgress& progress,
                                    const WorkerLease* writer = nullptr) {
   if (slots.empty()) return {};
+  PartitionSet partitions;
+  for (const SlotWord& slot : slots)
+    partitions.insert(volume.get_layout().get_partition(slot.slot));
   const auto protected_inodes =
       TRY(volume.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
-        return load_protected_inodes(connection, volume.get_hazards());
+        return load_protected_inodes(connection, volume.get_hazards(), partitions);
       }));
   const Caller caller{.stop_token = stop_token};
   size_t group_size = volume.is_remote() ? 24 : 8;

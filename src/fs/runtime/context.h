@@ -61,6 +61,9 @@ struct Context {
   std::optional<SpaceConsumer> space_consumer{};
 
   Allocator& get_allocator() const { return *worker.allocator; }
+  PartitionAllocator& get_allocator(PartitionIndex partition) const {
+    return worker.allocator->get_partition(partition);
+  }
   const ImageReader& get_image() const;
   // The pool time. The same for the whole attempt, unless observe_change_time() raises it.
   Timestamp get_time();

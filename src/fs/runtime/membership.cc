@@ -29,7 +29,7 @@ Membership::Membership(std::unique_ptr<PoolContext> pool_context,
     : pool_context_(std::move(pool_context)),
       register_host_(std::move(register_host)),
       workers_(pool_context_->layout, get_environment()),
-      hazards_(pool_context_->layout.get_geometry().hazard_slots_per_host) {}
+      hazards_(pool_context_->layout) {}
 
 Membership::~Membership() = default;
 
@@ -40,13 +40,16 @@ Result<void> Membership::add_incarnation(const std::stop_token& stop_token) {
   TRY(register_host_(*host));
 
   // The files that a fenced incarnation had open keep their hazard slots.
-  const std::vector<InodeNumber> inodes = hazards_.copy_slots();
-  if (!inodes.empty()) {
+  bool has_open_inodes = false;
+  for (const PartitionIndex partition : pool_context_->layout.get_partitions()) {
+    const std::vector<InodeNumber> inodes = hazards_.copy_slots(partition);
+    if (inodes.empty()) continue;
+    has_open_inodes = true;
     ReconnectingConnection& host_connection = host->get_monitor_connection();
-    TRY(host->raise_hazard_count(host_connection, inodes.size() - 1));
-    auto write =
-        PoolOperation::make_write(pool_context_->layout.get_hazard_slot(host->get_index(), 0),
-                                  std::as_bytes(std::span(inodes)));
+    TRY(host->raise_hazard_count(host_connection, partition, inodes.size() - 1));
+    auto write = PoolOperation::make_write(
+        pool_context_->layout.get_hazard_slot(host->get_index(), 0, partition),
+        std::as_bytes(std::span(inodes)));
     TRY(host_connection.execute_private_writes({&write, 1}));
   }
   std::unique_lock lock(mutex_);
@@ -55,7 +58,7 @@ Result<void> Membership::add_incarnation(const std::stop_token& stop_token) {
   if (!description.empty()) TRY(host->write_info(host->get_monitor_connection(), description));
   lock.lock();
   workers_.set_latest_host(*incarnations_.emplace_back(std::move(host), clock_).host);
-  are_open_inodes_unprotected_ = !inodes.empty();
+  are_open_inodes_unprotected_ = has_open_inodes;
   return {};
 }
 

@@ -68,11 +68,12 @@ Result<void> Volume::run_on_worker(const WorkerLease& lease, const Caller& calle
     Context context{*this, lease.host, worker, worker.txn, get_layout(), caller, priority, effects};
     // The next batch also refreshes three adjacent global words: the pool time, the
     // RetentionRequest and the cache tree word.
-    if (worker.connection.is_remote()) worker.txn.refresh(ClockWord::get_address(get_layout()), 3);
+    if (worker.connection.is_remote())
+      worker.txn.refresh_global_words(ClockWord::get_address(get_layout()), 3);
     Result<void> result = body(context);
     // The commit's reply then shows whether a delay has outdated the attempt's time.
     if (result && context.time && access == Access::kWrite && worker.connection.is_remote())
-      worker.txn.refresh(ClockWord::get_address(get_layout()));
+      worker.txn.refresh_global_words(ClockWord::get_address(get_layout()));
     consumer = context.space_consumer.value_or(SpaceConsumer{});
     outputs.retry_action = context.retry_action;
     if (!result) effects.shard_locks = {};

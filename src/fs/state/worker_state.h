@@ -27,7 +27,7 @@ struct RetentionBounds {
 struct WorkerState final : Worker::Extension {
   std::array<ShardHint, 31> shard_hints{};  // By the directory's line.
   RetentionBounds retention_bounds;
-  std::optional<InodeNumber> next_inode_number;
+  std::array<InodeNumber, kMaxPartitionCount> next_inode_numbers{};  // Each may be kNoInode.
   std::optional<LoanRecord> deferred_loan;
 };
 

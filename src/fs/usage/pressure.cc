@@ -45,7 +45,7 @@ double compute_common_limit(std::span<const double> sizes, double deficit) {
 
 TreeUsage compute_protected_usage(const Layout& layout, size_t tree_count) {
   return combine_heaps([&](Heap heap) {
-    return compute_protected_count(heap, layout.get_unit_count(heap), tree_count);
+    return compute_protected_count(heap, layout.get_capacity(heap), tree_count);
   });
 }
 

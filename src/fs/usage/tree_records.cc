@@ -26,9 +26,9 @@ Result<TableEntry> free_entry_record(Context& context, const EntryKey& key) {
 
 // Returns true if it has inserted the record.
 Result<bool> store_record(Context& context, std::span<const std::byte> record) {
-  Allocator& allocator = context.get_allocator();
   const auto bytes = context.txn.build_table_record({record});
   TableEntry entry = TRY(free_entry_record(context, TRY(decode_key(bytes))));
+  PartitionAllocator& allocator = context.get_allocator(entry.hash.partition);
   const bool is_new = !entry.is_present;
   const RecordReference reference =
       TRY(allocator.write_record(bytes, is_new ? Priority::kNormal : Priority::kEmergency));

@@ -45,9 +45,9 @@ Result<RemovalLogState> decode_removal_log_state(const Layout& layout, uint64_t 
   return removal_log;
 }
 
-Result<void> prefetch_removal_log(Transaction& txn) {
+Result<void> prefetch_removal_log(Transaction& txn, PartitionIndex partition) {
   if (!txn.get_connection().is_remote()) return {};
-  const WorkerIndex owner = get_transaction_worker(txn.get_transaction_id());
+  const WorkerIndex owner = txn.get_worker_area(partition);
   const uint64_t head = TRY(load_removal_log_state(txn, owner)).head;
   for (uint64_t position = head; position < head + kPrefetchedEntryCount; ++position) {
     txn.prefetch(txn.get_layout().get_removal_log_entry(owner, position), 2);
@@ -59,7 +59,10 @@ Result<void> append_to_removal_log(Worker& worker, RecordReference record, Inode
                                    ShardVersion remove_version) {
   Transaction& txn = worker.txn;
   const Layout& layout = txn.get_layout();
-  const WorkerIndex owner = get_transaction_worker(txn.get_transaction_id());
+  const PartitionIndex partition = layout.get_partition(record.get_heap(), record.get_unit());
+  // That makes the worker release this log together with its reservation.
+  TRY(worker.allocator->get_partition(partition).ensure_loaded());
+  const WorkerIndex owner = txn.get_worker_area(partition);
   RemovalLogState removal_log = TRY(load_removal_log_state(txn, owner));
   if (removal_log.count == layout.get_geometry().removal_log_capacity) {
     worker.connection.add_count(Counter::kRingWraps);
@@ -101,10 +104,21 @@ Result<uint64_t> release_removal_log(Worker& worker, WorkerIndex owner) {
 }
 
 Result<std::vector<RemovalLogState>> load_removal_log_states(ReconnectingConnection& connection) {
+  std::vector<RemovalLogState> removal_logs;
+  for (const PartitionIndex partition : connection.get_layout().get_partitions()) {
+    const auto part = TRY(load_partition_removal_logs(connection, partition));
+    removal_logs.insert(removal_logs.end(), part.begin(), part.end());
+  }
+  return removal_logs;
+}
+
+Result<std::vector<RemovalLogState>> load_partition_removal_logs(ReconnectingConnection& connection,
+                                                                 PartitionIndex partition) {
   const Layout& layout = connection.get_layout();
   std::vector<Word> words(layout.get_worker_count());
-  auto loads = make_worker_loads(
-      words, [&](WorkerIndex worker) { return layout.get_removal_log_word(worker); });
+  auto loads = make_worker_loads(words, [&](WorkerIndex worker) {
+    return layout.get_removal_log_word(layout.get_worker_area(worker, partition));
+  });
   TRY(load_batch_or_damage(connection, loads));
   std::vector<RemovalLogState> removal_logs;
   removal_logs.reserve(words.size());
@@ -117,7 +131,7 @@ Result<std::vector<RemovalLogState>> load_removal_log_states(ReconnectingConnect
 
 Result<std::vector<RemovalLogEntry>> load_removal_log_entries(
     ReconnectingConnection& connection, std::span<const RemovalLogState> old_removal_logs,
-    std::span<const RemovalLogState> removal_logs) {
+    std::span<const RemovalLogState> removal_logs, PartitionIndex first_partition) {
   const Layout& layout = connection.get_layout();
   const uint64_t capacity = layout.get_geometry().removal_log_capacity;
   size_t total_count = 0;
@@ -131,7 +145,9 @@ Result<std::vector<RemovalLogEntry>> load_removal_log_entries(
       const uint64_t count =
           std::min(removal_logs[worker].head - position, capacity - position % capacity);
       loads.push_back(PoolOperation::make_load(
-          layout.get_removal_log_entry(WorkerIndex{worker}, position), {output, 2 * count}));
+          layout.get_removal_log_entry(layout.get_worker_area(WorkerIndex{worker}, first_partition),
+                                       position),
+          {output, 2 * count}));
       output += 2 * count;
       position += count;
     }

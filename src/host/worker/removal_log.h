@@ -27,22 +27,26 @@ static_assert(sizeof(RemovalLogEntry) == 2 * kWordSize);
 Result<RemovalLogState> decode_removal_log_state(const Layout& layout, uint64_t value);
 
 // Within a transaction: prefetches the words that append_to_removal_log() will write.
-Result<void> prefetch_removal_log(Transaction& txn);
-// Within a transaction: appends `record`, and frees the record that it displaces.
+Result<void> prefetch_removal_log(Transaction& txn, PartitionIndex partition);
+// Within a transaction: appends `record` to the log in its partition, and frees the record that it
+// displaces.
 Result<void> append_to_removal_log(Worker& worker, RecordReference record, InodeNumber directory,
                                    ShardVersion remove_version);
 
-// Frees the records in the removal log of `owner`, and returns their count.
+// Frees the records in the removal log of the worker area `owner`, and returns their count.
 Result<uint64_t> release_removal_log(Worker& worker, WorkerIndex owner);
 
-// Loads the state of every worker's removal log. A damaged removal log counts as empty: no
+// Loads the state of every worker area's removal log. A damaged removal log counts as empty: no
 // transaction can append to it.
 Result<std::vector<RemovalLogState>> load_removal_log_states(ReconnectingConnection& connection);
+// Like load_removal_log_states(), for the areas in `partition`.
+Result<std::vector<RemovalLogState>> load_partition_removal_logs(ReconnectingConnection& connection,
+                                                                 PartitionIndex partition);
 // Loads each removal log's entries from the head in `old_removal_logs` up to that in
 // `removal_logs`, which is at most a removal log's capacity ahead. They are valid only if no tail
-// has passed them afterwards.
+// has passed them afterwards. Both spans start with the areas of `first_partition`.
 Result<std::vector<RemovalLogEntry>> load_removal_log_entries(
     ReconnectingConnection& connection, std::span<const RemovalLogState> old_removal_logs,
-    std::span<const RemovalLogState> removal_logs);
+    std::span<const RemovalLogState> removal_logs, PartitionIndex first_partition = {});
 
 }  // namespace poolfs

@@ -46,7 +46,10 @@ Result<void> check_usage_and_removal_log(ReconnectingConnection& connection, Wor
   return check_removal_log(connection.get_layout(), worker, words);
 }
 
-Result<void> check_host_record(ReconnectingConnection& connection, HostIndex host) {
+namespace {
+
+Result<void> check_host_areas(ReconnectingConnection& connection, HostIndex host,
+                              PartitionIndex partition) {
   const Layout& layout = connection.get_layout();
   struct WorkerState {
     WorkerWords words;
@@ -58,11 +61,12 @@ Result<void> check_host_record(ReconnectingConnection& connection, HostIndex hos
   Word host_word;
   Word hazard_count;
   std::vector loads = {
-      PoolOperation::make_load(layout.get_host_word(host), {&host_word, 1}),
-      PoolOperation::make_load(layout.get_hazard_count_word(host), {&hazard_count, 1})};
+      PoolOperation::make_load(layout.get_host_word(host, partition), {&host_word, 1}),
+      PoolOperation::make_load(layout.get_hazard_count_word(host, partition), {&hazard_count, 1})};
   std::vector<PoolOperation> status_loads;
   for (WorkerState& state : states) {
-    const WorkerIndex worker = workers.emplace_back(layout.get_worker(host, workers.size()));
+    const WorkerIndex worker = layout.get_worker_area(
+        workers.emplace_back(layout.get_worker(host, workers.size())), partition);
     std::ranges::copy(make_loads(layout, worker, state.words), std::back_inserter(loads));
     loads.push_back(
         PoolOperation::make_load(layout.get_reservation_word(worker, 0), state.reservation));
@@ -72,15 +76,25 @@ Result<void> check_host_record(ReconnectingConnection& connection, HostIndex hos
   TRY(load_batch(connection, loads));
   // A status word must not be older than its reservation, so it is loaded afterwards.
   TRY(connection.execute_reads(status_loads));
-  const std::vector<OwnerWord> owner_words = TRY(load_owner_words(connection, workers));
   for (size_t index = 0; index < workers.size(); ++index) {
     const WorkerState& state = states[index];
     const uint64_t sequence = get_transaction_sequence(get_transaction_id(state.status));
     TRY(check_reservation(connection, state.reservation,
                           make_transaction_id(workers[index], sequence)));
-    TRY(check_removal_log(layout, workers[index], state.words));
-    if (!owner_words[index].is_unowned()) TRY(check_owner_word(connection, workers[index]));
+    TRY(check_removal_log(layout, layout.get_worker_area(workers[index], partition), state.words));
   }
+  if (partition != layout.get_home_partition(host)) return {};
+  for (const OwnerWord& word : TRY(load_owner_words(connection, workers))) {
+    if (!word.is_unowned()) TRY(check_owner_word(connection, word.worker));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> check_host_record(ReconnectingConnection& connection, HostIndex host) {
+  for (const PartitionIndex partition : connection.get_layout().get_partitions())
+    TRY(check_host_areas(connection, host, partition));
   return {};
 }
 

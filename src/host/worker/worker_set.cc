@@ -53,7 +53,7 @@ void WorkerSet::add_reader(WorkerSlot& empty_slot) {
 }
 
 Result<bool> WorkerSet::acquire_writer(WorkerSlot& empty_slot, const OwnerWord& word,
-                                       const std::stop_token* stop_token) {
+                                       const std::stop_token* stop_token, bool was_dead) {
   std::atomic<bool>& is_claimed = is_claimed_[static_cast<uint32_t>(word.worker)];
   if (is_claimed.exchange(true)) return false;
   // Fill the slot before the CAS on the owner word. If the CAS's outcome stays unknown,
@@ -67,13 +67,20 @@ Result<bool> WorkerSet::acquire_writer(WorkerSlot& empty_slot, const OwnerWord& 
     return false;
   }
   writer.txn.set_sequence(TRY(recover_worker(writer.connection, word.worker)));
-  TRY(check_usage_and_removal_log(writer.connection, word.worker));
-  TRY(writer.allocator->load_reservation());
+  // A worker that was released holds nothing in any partition, so only its first use there needs
+  // to load the area.
+  const Layout& layout = pool_context_.layout;
+  const PartitionSet partitions =
+      was_dead || !layout.is_partitioned() ? layout.get_partitions() : PartitionSet{};
+  for (const PartitionIndex partition : partitions)
+    TRY(check_usage_and_removal_log(writer.connection, writer.txn.get_worker_area(partition)));
+  TRY(writer.allocator->load_reservations(partitions));
   empty_slot.is_usable = true;
   return true;
 }
 
-Result<std::optional<Error>> WorkerSet::take_over_writers(ReconnectingConnection& connection) {
+Result<std::optional<Error>> WorkerSet::take_over_writers(ReconnectingConnection& connection,
+                                                          bool was_dead) {
   const Layout& layout = pool_context_.layout;
   std::vector<OwnerWord> words = TRY(load_all_owner_words(connection));
   // Put this record's own workers into the first slots, which requests prefer. The workers that the
@@ -84,7 +91,7 @@ Result<std::optional<Error>> WorkerSet::take_over_writers(ReconnectingConnection
     const bool is_home = get_home_record(layout, word.worker) == host_;
     if (word.get_owner(layout) != host_ && !(is_home && word.is_unowned())) continue;
     WorkerSlot& slot = writers_[slot_count];
-    Result<bool> result = acquire_writer(slot, word, nullptr);
+    Result<bool> result = acquire_writer(slot, word, nullptr, was_dead && !word.is_unowned());
     if (!slot.worker) continue;
     ++slot_count;
     if (!is_corruption(result)) {
@@ -153,7 +160,8 @@ Result<bool> WorkerSet::add_writer(WorkerSlot& empty_slot, const std::stop_token
 }
 
 Result<void> WorkerSet::return_space(Worker& writer) {
-  TRY(release_removal_log(writer, get_index(writer)));
+  for (const PartitionIndex partition : writer.allocator->get_used_partitions())
+    TRY(release_removal_log(writer, writer.txn.get_worker_area(partition)));
   return writer.allocator->return_reservation();
 }
 

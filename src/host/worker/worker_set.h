@@ -40,8 +40,8 @@ class WorkerSet {
   // The caller of the next two functions must have exclusive use of every slot.
   //
   // Acquires the workers whose owner word names this record, and the record's unowned ones. Returns
-  // the error of the first damaged worker, if any.
-  Result<std::optional<Error>> take_over_writers(ReconnectingConnection& connection);
+  // the error of the first damaged worker, if any. `was_dead` is false if the record was free.
+  Result<std::optional<Error>> take_over_writers(ReconnectingConnection& connection, bool was_dead);
   Result<void> release_writers();
 
   void add_reader(WorkerSlot& empty_slot);
@@ -60,7 +60,7 @@ class WorkerSet {
   void replace_worker(WorkerSlot& slot, std::unique_ptr<Worker> worker);
   // Returns false, and leaves the slot empty, if another host or thread was first.
   Result<bool> acquire_writer(WorkerSlot& empty_slot, const OwnerWord& word,
-                              const std::stop_token* stop_token);
+                              const std::stop_token* stop_token, bool was_dead = false);
   Result<std::vector<WorkerIndex>> list_candidates(ReconnectingConnection& connection) const;
 
   PoolContext& pool_context_;

@@ -41,7 +41,9 @@ Region compute_range(std::span<const PoolOperation> predecessors, const PoolOper
     std::memcpy(&candidate, &candidates[index * sizeof(Word)], sizeof(Word));
     if (extract_field(candidate, dependency.condition) != dependency.expected_value) continue;
     const uint64_t unit =
-        dependency.index.bit_count == 0 ? index : extract_field(candidate, dependency.index);
+        (dependency.index.bit_count == 0 ? index : extract_field(candidate, dependency.index)) -
+        dependency.first_index;
+    if (unit >= dependency.index_count) return {};
     const uint64_t length =
         dependency.min_length + extract_field(candidate, dependency.count) * dependency.count_scale;
     return {operation.offset + unit * dependency.index_scale,

@@ -99,7 +99,7 @@ ReconnectingConnection::ReconnectingConnection(PoolContext& pool_context, bool i
       is_metadata_only_(is_metadata_only),
       pool_connection_(create_pool_connection()),
       memory_(pool_connection_->get_memory()),
-      is_connected_(!pool_context.pool->is_remote()),
+      connected_partitions_(is_remote() ? PartitionSet{} : get_layout().get_partitions()),
       abort_token_(pool_context.abort_source.get_token()) {}
 
 std::unique_ptr<PoolConnection> ReconnectingConnection::create_pool_connection() const {
@@ -134,14 +134,15 @@ auto ReconnectingConnection::run_wait(const std::stop_token* stop_token, const a
 }
 
 Result<size_t> ReconnectingConnection::send_batch(std::span<PoolOperation> batch,
-                                                  const std::stop_token* stop_token) {
+                                                  const std::stop_token* stop_token,
+                                                  PartitionSet partitions) {
   add_count(Counter::kBatches);
   if (!is_remote()) return pool_connection_->execute(batch, {});
   auto result = run_wait(stop_token, [&](const std::stop_token& token) {
     return pool_connection_->execute(batch, token);
   });
   if (!result) [[unlikely]] {
-    is_connected_ = false;
+    connected_partitions_ = connected_partitions_ - partitions;
     add_count(Counter::kReconnects);
     if (result.error().code == ECONNRESET) {
       return request_retry(RetryReason::kConnectionBroken, std::move(result.error().message));
@@ -166,33 +167,46 @@ Result<void> ReconnectingConnection::verify_pool_identity() {
 }
 
 Result<void> ReconnectingConnection::reconnect(PoolConnection& pool_connection,
-                                               const std::stop_token* stop_token, bool needs_data) {
+                                               const std::stop_token* stop_token, Scope scope) {
   auto result = run_wait(stop_token, [&](const std::stop_token& token) {
-    return needs_data ? pool_connection.reconnect(token)
-                      : pool_connection.reconnect_metadata(token);
+    if (get_layout().is_partitioned())
+      return pool_connection.reconnect_partitions(scope.partitions, token);
+    return scope.needs_data ? pool_connection.reconnect(token)
+                            : pool_connection.reconnect_metadata(token);
   });
   if (result || result.error().code != ESTALE) return result;
   identity_.record_loss(result.error().message);
   return identity_.get_error();
 }
 
+// Invariant 2. The loads need no helping: a transaction that has a host record in its write set
+// keeps the record's value, so even a word that is not clean has the current state.
+Result<void> ReconnectingConnection::confirm_membership(const std::stop_token* stop_token,
+                                                        PartitionSet partitions) {
+  if (!pool_context_.host) return {};
+  std::vector<Word> words(partitions.size());
+  std::vector<PoolOperation> loads;
+  for (const PartitionIndex partition : partitions) {
+    loads.push_back(PoolOperation::make_load(
+        get_layout().get_host_word(*pool_context_.host, partition), {&words[loads.size()], 1}));
+  }
+  auto result = send_batch(loads, stop_token, partitions);
+  if (is_broken(result)) return {};
+  TRY(std::move(result));
+  for (const Word& word : words) pool_context_.confirm_membership(word);
+  return {};
+}
+
 Result<void> ReconnectingConnection::ensure_connected(const std::stop_token* stop_token,
-                                                      bool needs_data) {
-  if (needs_data && !has_data_members_) is_connected_ = false;
-  while (!is_connected_ && !pool_context_.is_fenced && has_original_pool()) {
-    TRY(reconnect(*pool_connection_, stop_token, needs_data));
-    has_data_members_ = needs_data;
-    is_connected_ = true;
-    if (!pool_context_.host) break;
-    // Invariant 2. The load needs no helping: a transaction that has a host record in its write set
-    // keeps the record's value, so even a word that is not clean has the current state.
-    Word word;
-    auto load =
-        PoolOperation::make_load(get_layout().get_host_word(*pool_context_.host), {&word, 1});
-    auto result = send_batch({&load, 1}, stop_token);
-    if (is_broken(result)) continue;
-    TRY(std::move(result));
-    pool_context_.confirm_membership(word);
+                                                      Scope scope) {
+  if (scope.needs_data && !has_data_members_) connected_partitions_ = {};
+  while (!pool_context_.is_fenced && has_original_pool()) {
+    const PartitionSet partitions = scope.partitions - connected_partitions_;
+    if (partitions.empty()) break;
+    TRY(reconnect(*pool_connection_, stop_token, {partitions, scope.needs_data}));
+    has_data_members_ = scope.needs_data;
+    connected_partitions_ = connected_partitions_ | partitions;
+    TRY(confirm_membership(stop_token, partitions));
   }
   if (!has_original_pool()) return identity_.get_error();
   if (pool_context_.is_fenced)
@@ -213,24 +227,24 @@ Result<void> ReconnectingConnection::resolve_abandoned_writes(bool needs_data) {
   });
 }
 
-Result<void> ReconnectingConnection::ensure_ready(bool needs_data) {
-  TRY(ensure_connected(stop_token_, needs_data));
-  TRY(resolve_abandoned_writes(needs_data));
-  return ensure_connected(stop_token_, needs_data);  // A task may have reconnected it.
+Result<void> ReconnectingConnection::ensure_ready(Scope scope) {
+  TRY(ensure_connected(stop_token_, scope));
+  TRY(resolve_abandoned_writes(scope.needs_data));
+  return ensure_connected(stop_token_, scope);  // A task may have reconnected it.
 }
 
 // The deferred task takes over the broken connection, and this object gets a new one. So any thread
 // can run the task, even while another uses this object.
-void ReconnectingConnection::abandon_connection(bool has_data_access) {
+void ReconnectingConnection::abandon_connection(Scope scope) {
   const std::shared_ptr<PoolConnection> pool_connection =
       std::exchange(pool_connection_, create_pool_connection());
-  is_connected_ = false;
-  const auto reconnect_all = [pool_connection](ReconnectingConnection& connection) {
-    return connection.reconnect(*pool_connection, connection.stop_token_, /*needs_data=*/true);
+  connected_partitions_ = {};
+  const auto reconnect_all = [pool_connection, scope](ReconnectingConnection& connection) {
+    return connection.reconnect(*pool_connection, connection.stop_token_, scope);
   };
   abandoned_writes_.add_task([=](ReconnectingConnection& connection) -> Result<void> {
-    TRY(connection.reconnect(*pool_connection, connection.stop_token_, /*needs_data=*/false));
-    if (has_data_access) connection.pool_context_.abandoned_data_writes->add_task(reconnect_all);
+    TRY(connection.reconnect(*pool_connection, connection.stop_token_, {scope.partitions}));
+    if (scope.needs_data) connection.pool_context_.abandoned_data_writes->add_task(reconnect_all);
     return {};
   });
 }
@@ -243,25 +257,26 @@ void ReconnectingConnection::abandon_commit(WorkerIndex worker) {
 }
 
 Result<size_t> ReconnectingConnection::execute(std::span<PoolOperation> batch) {
-  const bool needs_data = needs_data_members(batch);
-  if (needs_data || !is_ready()) TRY(ensure_ready(needs_data));
-  return send_batch(batch, stop_token_);
+  const Scope scope = find_scope(batch);
+  if (scope.needs_data || !is_ready(scope.partitions)) TRY(ensure_ready(scope));
+  return send_batch(batch, stop_token_, scope.partitions);
 }
 
 Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> batch) {
-  const bool needs_data = needs_data_members(batch);
-  if (needs_data || !is_ready()) TRY(ensure_ready(needs_data));
-  auto result = send_batch(batch, nullptr);
+  const Scope scope = find_scope(batch);
+  if (scope.needs_data || !is_ready(scope.partitions)) TRY(ensure_ready(scope));
+  auto result = send_batch(batch, nullptr, scope.partitions);
   // A remote pool validates the ranges and the size of a request before it sends any part.
-  if (result || (is_remote() && (result.error().code == EFAULT || result.error().code == E2BIG))) {
+  if (result || (is_remote() && scope.partitions.size() <= 1 &&
+                 (result.error().code == EFAULT || result.error().code == E2BIG))) {
     return result;
   }
   // A replica refuses a request as a whole, but the requests to other members may still run.
   const Result<void> reconnection = is_broken(result) || is_corruption(result)
-                                        ? ensure_connected(nullptr, needs_data)
+                                        ? ensure_connected(nullptr, scope)
                                         : tl::make_unexpected(result.error());
   if (reconnection) return result;
-  if (is_remote()) abandon_connection(needs_data);
+  if (is_remote()) abandon_connection(scope);
   const bool is_unreachable = reconnection.error().code == ETIMEDOUT;
   // After ETIMEDOUT the server may become reachable again, and the deferred task then resolves the
   // write. After any other error this host cannot resolve it, so the incarnation ends, and its

@@ -10,6 +10,8 @@
 // 5. On a striped pool, 4 needs only member 0, which has every commit. A late write on another
 //    member can only reach blocks of a worker's reservation. Until resolve_data_writes() succeeds,
 //    the process accesses no block, takes none out of a reservation, and releases no worker.
+// 6. On a partitioned pool, 1 and 2 apply to each partition separately, with its copy of the host
+//    record. A batch waits only for the partitions that it accesses.
 //
 // ETIMEDOUT means that the timeout or an abort has ended a wait for the server.
 #pragma once
@@ -84,13 +86,18 @@ class ReconnectingConnection final : public PoolReader {
 
   // Sends no batch. Permanently false once the pool has been replaced or has lost a change.
   bool has_original_pool() const { return identity_.is_valid(memory_); }
-  // False if the next batch must reconnect or resolve a write first, or would fail.
-  bool is_ready() const {
-    return is_connected_ && !pool_context_.is_fenced && !has_abandoned_writes() &&
-           has_original_pool();
+  // False if the next batch for `partitions` must reconnect or resolve a write first, or would
+  // fail.
+  bool is_ready(PartitionSet partitions = PartitionSet::make({})) const {
+    return (partitions - connected_partitions_).empty() && !pool_context_.is_fenced &&
+           !has_abandoned_writes() && has_original_pool();
   }
   // Reconnects and resolves the abandoned writes, as every batch does before it is sent.
-  Result<void> ensure_ready(bool needs_data = false);
+  Result<void> ensure_ready(PartitionIndex partition) {
+    return ensure_ready({PartitionSet::make(partition)});
+  }
+  // See PoolConnection::add_dependency().
+  void add_dependency(PartitionSet partitions) { pool_connection_->add_dependency(partitions); }
   bool has_abandoned_writes() const {
     // In this order, since a task of the first queue adds one to the second.
     return !abandoned_writes_.is_empty() || !pool_context_.abandoned_data_writes->is_empty();
@@ -142,17 +149,27 @@ class ReconnectingConnection final : public PoolReader {
   }
 
  private:
+  // What a batch accesses.
+  struct Scope {
+    PartitionSet partitions;
+    bool needs_data = false;  // The data members of a striped pool.
+  };
+
+  Scope find_scope(std::span<const PoolOperation> batch) const {
+    return {get_layout().find_partitions(batch),
+            is_remote() && pool_connection_->needs_data_members(batch)};
+  }
+  Result<void> ensure_ready(Scope scope);
   // In these, `*stop_token` ends a wait with EINTR, and an abort with ETIMEDOUT. It may be null.
   auto run_wait(const std::stop_token* stop_token, const auto& wait);
-  Result<void> ensure_connected(const std::stop_token* stop_token, bool needs_data);
+  Result<void> ensure_connected(const std::stop_token* stop_token, Scope scope);
   Result<void> reconnect(PoolConnection& pool_connection, const std::stop_token* stop_token,
-                         bool needs_data);
-  Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token);
-  bool needs_data_members(std::span<const PoolOperation> batch) const {
-    return is_remote() && pool_connection_->needs_data_members(batch);
-  }
+                         Scope scope);
+  Result<void> confirm_membership(const std::stop_token* stop_token, PartitionSet partitions);
+  Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token,
+                            PartitionSet partitions);
   Result<void> resolve_abandoned_writes(bool needs_data);
-  void abandon_connection(bool has_data_access);
+  void abandon_connection(Scope scope);
   std::unique_ptr<PoolConnection> create_pool_connection() const;
 
   PoolContext& pool_context_;
@@ -161,7 +178,7 @@ class ReconnectingConnection final : public PoolReader {
   const bool is_metadata_only_;
   std::unique_ptr<PoolConnection> pool_connection_;
   const PoolMemory* memory_;
-  bool is_connected_;
+  PartitionSet connected_partitions_;
   bool has_data_members_ = false;  // The latest reconnection has included them.
   bool is_recovering_ = false;
   std::stop_token abort_token_;

@@ -35,19 +35,27 @@ Snapshot::Source Snapshot::add_dependent_words(Source source, Dependency depende
   return add_dependent_step(Role::kWords, source, dependency, base, dependency.min_length);
 }
 
-Snapshot::Source Snapshot::add_record(Source slot, Heap heap, bool is_whole_unit) {
+PoolOffset Snapshot::restrict_to_units(Dependency& dependency, Heap heap,
+                                       PartitionIndex partition) const {
+  dependency.first_index = layout_.get_first_unit(heap, partition);
+  dependency.index_count = layout_.get_partition_capacity(heap);
+  return layout_.get_unit(heap, dependency.first_index);
+}
+
+Snapshot::Source Snapshot::add_record(Source slot, Heap heap, PartitionIndex partition,
+                                      bool is_whole_unit) {
   const auto unit_size = static_cast<uint16_t>(kUnitSizes[heap]);
   constexpr uint16_t kGranularity = RecordReference::kSizeGranularity;
   // The fields are those of a RecordReference.
-  const Dependency reference{.expected_value = heap == Heap::kData ? 1U : 0U,
-                             .index_scale = unit_size,
-                             .count_scale = kGranularity,
-                             .min_length = is_whole_unit ? unit_size : kGranularity,
-                             .condition = {31, 1},
-                             .index = {0, 31},
-                             .count = {32, 8}};
-  const Source record =
-      add_dependent_step(Role::kRecord, slot, reference, layout_.get_unit(heap, 0), unit_size);
+  Dependency reference{.expected_value = heap == Heap::kData ? 1U : 0U,
+                       .index_scale = unit_size,
+                       .count_scale = kGranularity,
+                       .min_length = is_whole_unit ? unit_size : kGranularity,
+                       .condition = {31, 1},
+                       .index = {0, 31},
+                       .count = {32, 8}};
+  const PoolOffset base = restrict_to_units(reference, heap, partition);
+  const Source record = add_dependent_step(Role::kRecord, slot, reference, base, unit_size);
   steps_.back().guard = slot;
   return record;
 }

@@ -37,9 +37,11 @@ class Snapshot {
   Source add_words(const PoolOperation& load) { return add_step(load, Role::kWords); }
   Source add_dependent_words(Source source, Dependency dependency, PoolOffset base,
                              uint32_t word_count);
-  // Reads the record that the word of `slot` refers to, if it is in `heap`. With `is_whole_unit`,
-  // the bytes after the record's end are read too.
-  Source add_record(Source slot, Heap heap, bool is_whole_unit = false);
+  // Restricts `dependency` to the units of `heap` in `partition`, and returns the first of them.
+  PoolOffset restrict_to_units(Dependency& dependency, Heap heap, PartitionIndex partition) const;
+  // Reads the record that the word of `slot` refers to, if it is in `heap` and in `partition`. With
+  // `is_whole_unit`, the bytes after the record's end are read too.
+  Source add_record(Source slot, Heap heap, PartitionIndex partition, bool is_whole_unit = false);
   // Reads up to `max_size` bytes that are reachable from the word of `guard`.
   void add_dependent_bytes(Source source, const Dependency& dependency, PoolOffset base,
                            size_t max_size, Source guard);

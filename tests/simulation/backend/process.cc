@@ -36,7 +36,7 @@ Process::Process(Simulator& simulator, std::string name, uint32_t machine_index)
       name_(std::move(name)),
       machine_index_(machine_index),
       random_(simulator.get_random().generate()),
-      pool_(!simulator.get_servers().empty() ? make_simulated_striped_pool(simulator, *this)
+      pool_(!simulator.get_servers().empty() ? make_simulated_server_pool(simulator, *this)
                                              : std::make_shared<SimulatedPool>(simulator, *this)) {}
 
 void Process::spawn_fiber(std::function<void()> body) {

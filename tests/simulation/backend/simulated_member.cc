@@ -1,5 +1,6 @@
 // A SimulatedServer as one process sees it: the counterpart of RemotePool.
 #include "pool/integrity/batch_history.h"
+#include "pool/partitioned/partitioned_pool.h"
 #include "pool/striped/striped_pool.h"
 #include "simulation/backend/simulated_pool.h"
 
@@ -45,12 +46,31 @@ class SimulatedMember final : public Pool {
             std::exchange(operation.offset, server_.translate_offset(operation.offset)));
       }
       Result<size_t> result = connection_->execute(batch, stop_token);
-      for (size_t index = 0; index < batch.size(); ++index) batch[index].offset = offsets[index];
+      for (size_t index = 0; index < batch.size(); ++index) {
+        PoolOperation& operation = batch[index];
+        const uint64_t distance = to_integer(offsets[index]) - to_integer(operation.offset);
+        operation.offset = offsets[index];
+        if (const Region range = operation.get_resolved_range();
+            server_.is_partition() && operation.is_dependent() && range.size != 0) {
+          operation.set_resolved_range({range.offset + distance, range.size});
+        }
+      }
       if (result && (run_id_ != server_.get_run_id() ||
                      !member_.history_.record_reply({run_id_, server_.advance_position()}))) {
         return make_error(ECONNRESET);
       }
       return result;
+    }
+
+    // The parts of a partitioned batch thus run in varying orders.
+    void start_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) override {
+      if (server_.is_partition() && member_.simulator_.get_random().is_one_in(2))
+        started_result_ = execute(batch, stop_token);
+    }
+    Result<size_t> finish_batch(std::span<PoolOperation> batch,
+                                const std::stop_token& stop_token) override {
+      auto result = std::exchange(started_result_, std::nullopt);
+      return result ? std::move(*result) : execute(batch, stop_token);
     }
 
     Result<void> reconnect(const std::stop_token& stop_token) override {
@@ -66,6 +86,7 @@ class SimulatedMember final : public Pool {
     SimulatedServer& server_;
     std::unique_ptr<PoolConnection> connection_;
     uint64_t run_id_ = 0;
+    std::optional<Result<size_t>> started_result_;
   };
 
   void inject_server_fault() {
@@ -90,11 +111,13 @@ class SimulatedMember final : public Pool {
 
 }  // namespace
 
-std::shared_ptr<Pool> make_simulated_striped_pool(Simulator& simulator, Process& process) {
+std::shared_ptr<Pool> make_simulated_server_pool(Simulator& simulator, Process& process) {
   std::vector<std::shared_ptr<Pool>> members;
   for (SimulatedServer& server : simulator.get_servers()) {
     members.push_back(std::make_shared<SimulatedMember>(simulator, process, server));
   }
+  if (const PartitionMap& map = simulator.get_options().partitions; map.partition_count != 0)
+    return make_partitioned_pool("simulated pool", map, std::move(members));
   return make_striped_pool("simulated pool", simulator.get_options().stripes, std::move(members),
                            process);
 }

@@ -18,14 +18,24 @@ uint64_t compute_striped_memory_size(const StripeGeometry& geometry) {
   return to_integer(geometry.region.offset) + geometry.member_count * geometry.get_member_size(1);
 }
 
+uint64_t compute_partitioned_memory_size(const PartitionMap& map) {
+  return map.get_pool_size() + map.partition_count * kMemberHeaderSize;
+}
+
 SimulatedServer::SimulatedServer(Simulator& simulator, uint32_t member_index)
     : simulator_(simulator),
       geometry_(simulator.get_options().stripes),
+      partitions_(simulator.get_options().partitions),
       member_index_(member_index) {
   restart();
 }
 
 PoolOffset SimulatedServer::translate_offset(PoolOffset offset) const {
+  if (is_partition()) {
+    const PoolOffset header{partitions_.get_pool_size() + member_index_ * kMemberHeaderSize};
+    return partitions_.find_pool_offset(PartitionIndex{member_index_}, offset)
+        .value_or(header + to_integer(offset));
+  }
   const Region stripes = geometry_.get_member_stripes(member_index_);
   const PoolOffset header = geometry_.region.offset +
                             geometry_.member_count * geometry_.get_member_stripes(1).size +
@@ -56,7 +66,7 @@ uint64_t SimulatedServer::find_last_position(uint64_t run_id) const {
 }
 
 void SimulatedServer::mark_overwritten(PoolOffset logical_offset) {
-  if (logical_offset < geometry_.region.offset) return;
+  if (is_partition() || logical_offset < geometry_.region.offset) return;
   const StripePiece piece = geometry_.locate_offset(logical_offset);
   const PoolOffset address =
       simulator_.get_servers()[piece.member_index].translate_offset(piece.version_word);

@@ -1,4 +1,4 @@
-// The memory servers of a striped pool.
+// The memory servers of a striped or partitioned pool.
 //
 // The simulator's memory has every byte at its logical offset, so that observers need not know of
 // stripes. The header pages and version words of the members follow.
@@ -7,6 +7,7 @@
 #include <chrono>
 #include <vector>
 
+#include "pool/partitioned/partition_map.h"
 #include "pool/striped/striped_layout.h"
 
 namespace poolfs::simulation {
@@ -15,13 +16,17 @@ class Process;
 class Simulator;
 
 uint64_t compute_striped_memory_size(const StripeGeometry& geometry);
+uint64_t compute_partitioned_memory_size(const PartitionMap& map);
 
 class SimulatedServer {
  public:
   SimulatedServer(Simulator& simulator, uint32_t member_index);
 
   uint32_t get_member_index() const { return member_index_; }
-  uint64_t get_size() const { return geometry_.get_member_size(member_index_); }
+  uint64_t get_size() const {
+    return is_partition() ? partitions_.member_size : geometry_.get_member_size(member_index_);
+  }
+  bool is_partition() const { return partitions_.partition_count != 0; }
   // Converts an offset of this member to one of the simulator's memory.
   PoolOffset translate_offset(PoolOffset offset) const;
 
@@ -50,12 +55,14 @@ class SimulatedServer {
 
   Simulator& simulator_;
   const StripeGeometry& geometry_;
+  const PartitionMap& partitions_;
   uint32_t member_index_;
   uint64_t run_id_ = 0;
   std::chrono::nanoseconds resume_time_{};
 };
 
-// Returns the real striped pool over the simulator's servers, as `process` sees them.
-std::shared_ptr<Pool> make_simulated_striped_pool(Simulator& simulator, Process& process);
+// Returns the real striped or partitioned pool over the simulator's servers, as `process` sees
+// them.
+std::shared_ptr<Pool> make_simulated_server_pool(Simulator& simulator, Process& process);
 
 }  // namespace poolfs::simulation

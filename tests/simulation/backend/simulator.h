@@ -31,6 +31,8 @@ struct SimulatorOptions {
   // Zero unless the pool is striped. It is then remote, and `disconnect_period` also causes faults
   // of its servers.
   StripeGeometry stripes{};
+  // The same for a partitioned pool.
+  PartitionMap partitions{};
   // One remote batch in this many breaks its connection. 0: none does.
   uint64_t disconnect_period = 0;
   // A fiber sleeps for 0.5 to 1.5 times this duration before each batch.
@@ -89,7 +91,7 @@ class Simulator {
 
   const SimulatorOptions& get_options() const { return options_; }
   std::span<std::byte> get_memory() const { return memory_; }
-  // Empty unless the pool is striped.
+  // Empty unless the pool is striped or partitioned.
   std::span<SimulatedServer> get_servers() { return servers_; }
   // Counts the dependent operations that were not skipped.
   uint64_t get_dependent_read_count() const { return dependent_read_count_; }

@@ -23,6 +23,8 @@ Superblock plan_pool(const ClusterOptions& cluster_options) {
 }
 
 uint64_t compute_memory_size(const Superblock& superblock) {
+  if (superblock.is_partitioned())
+    return compute_partitioned_memory_size(superblock.compute_layout()->get_partition_map());
   return superblock.is_striped() ? compute_striped_memory_size(superblock.label.geometry)
                                  : to_integer(superblock.compute_layout()->get_end());
 }
@@ -91,7 +93,9 @@ Cluster::~Cluster() { simulator_.shut_down(); }
 
 SimulatorOptions Cluster::make_simulator_options(const ClusterOptions& cluster_options) {
   SimulatorOptions options = cluster_options.simulator;
-  options.stripes = plan_pool(cluster_options).label.geometry;
+  const Superblock superblock = plan_pool(cluster_options);
+  if (superblock.is_striped()) options.stripes = superblock.label.geometry;
+  options.partitions = superblock.compute_layout()->get_partition_map();
   options.describe_offset = [this](PoolOffset offset) {
     return monitor_ ? monitor_->describe_offset(offset) : std::to_string(to_integer(offset));
   };

@@ -76,7 +76,7 @@ Result<void> check_for_leaks(const Layout& layout, const CheckReport& report, bo
       {report.records, report.data_blocks, report.word_lines, report.listing_pages}};
   for (const Heap heap : kHeaps) {
     const HeapAccount& account = accounts[heap];
-    const uint64_t emergency_count = layout.get_worker_count() * kEmergencyUnitCounts[heap];
+    const uint64_t emergency_count = layout.get_worker_area_count() * kEmergencyUnitCounts[heap];
     if (account.reserved <= emergency_count && account.retired + account.orphaned == 0) continue;
     return make_error(EIO, "leak in the {} heap: {} reserved, {} retired, {} orphaned",
                       kHeapNames[heap], account.reserved, account.retired, account.orphaned);

@@ -132,13 +132,15 @@ std::string PoolMonitor::describe_offset(PoolOffset offset) const {
   };
   for (uint32_t index = 0; index < layout_.get_geometry().max_hosts; ++index) {
     const HostIndex host{index};
-    consider_area(layout_.get_host_word(host), "host", index, "record");
-    consider_area(layout_.get_hazard_count_word(host), "host", index, "hazard count");
+    const PartitionIndex partition = layout_.get_partition(offset);
+    consider_area(layout_.get_host_word(host, partition), "host", index,
+                  partition == layout_.get_home_partition(host) ? "record" : "record copy");
+    consider_area(layout_.get_hazard_count_word(host, partition), "host", index, "hazard count");
     consider_area(layout_.get_heartbeat(host), "host", index, "heartbeat");
     consider_area(layout_.get_host_info(host), "host", index, "info");
-    consider_area(layout_.get_hazard_slot(host, 0), "host", index, "hazards");
+    consider_area(layout_.get_hazard_slot(host, 0, partition), "host", index, "hazards");
   }
-  for (uint32_t index = 0; index < layout_.get_worker_count(); ++index) {
+  for (uint32_t index = 0; index < layout_.get_worker_area_count(); ++index) {
     const WorkerIndex worker{index};
     consider_area(layout_.get_descriptor(worker), "worker", index, "descriptor");
     consider_area(layout_.get_status_word(worker), "worker", index, "status");
@@ -163,7 +165,8 @@ std::vector<WorkerIndex> PoolMonitor::list_owned_workers(HostIndex host) const {
     if (is_lendable(layout_, worker)
             ? read_value(layout_.get_owner_word(worker)) == OwnerWord::encode(host)
             : get_home_record(layout_, worker) == host) {
-      workers.push_back(worker);
+      for (const PartitionIndex partition : layout_.get_partitions())
+        workers.push_back(layout_.get_worker_area(worker, partition));
     }
   }
   return workers;
@@ -203,13 +206,19 @@ bool PoolMonitor::may_store(HostIndex host, PoolOffset offset, uint64_t length) 
   for (const WorkerIndex worker : workers) {
     const PoolOffset descriptor = layout_.get_descriptor(worker);
     if (offset == layout_.get_status_word(worker) ||
+        (layout_.is_partitioned() && offset == layout_.get_partition_set_word(worker)) ||
         is_inside(descriptor, descriptor + uint64_t{kMaxTransactionWords} * kDescriptorEntrySize)) {
       return true;
     }
   }
+  for (const PartitionIndex partition : layout_.get_partitions()) {
+    if (is_inside(layout_.get_hazard_slot(host, 0, partition),
+                  layout_.get_hazard_slot(host, geometry.hazard_slots_per_host, partition))) {
+      return true;
+    }
+  }
   return offset == layout_.get_heartbeat(host) ||
-         is_inside(layout_.get_host_info(host),
-                   layout_.get_hazard_slot(host, geometry.hazard_slots_per_host));
+         is_inside(layout_.get_host_info(host), layout_.get_host_info(host) + kHostInfoSize);
 }
 
 void PoolMonitor::poison_units(Heap heap, uint64_t bitmap_index, uint64_t mask) {

@@ -6,6 +6,8 @@ namespace poolfs::simulation {
 
 // Every second block of this many seeds adds whole paths and pins.
 inline constexpr uint64_t kFirstPathSeed = 10'000;
+// From this seed up to kFirstInlineSeed, the pool is partitioned.
+inline constexpr uint64_t kFirstPartitionedSeed = 1'000'000'000;
 // From this seed on, the pool is mapped, with SimulatorOptions::has_inline_access.
 inline constexpr uint64_t kFirstInlineSeed = 1'000'000'000'000;
 
