@@ -116,6 +116,13 @@ std::vector<MetricSample> MountMonitor::collect_samples() {
     samples.push_back({"server_outages_total", "Outages that began", server.outage_count, labels});
     samples.push_back({"server_outage_seconds_total", "Duration of all outages so far",
                        static_cast<uint64_t>(server.outage_duration.count()), labels, 1e-3});
+    for (const auto& [address, time] : server.round_trips) {
+      samples.push_back({"server_round_trip_seconds",
+                         "Moving average of the round-trip time of small requests",
+                         static_cast<uint64_t>(time.count()),
+                         {{"address", address}, {"server", server.url}},
+                         1e-6});
+    }
   }
   const std::lock_guard lock(mutex_);
   for (const CacheTreeStatus& tree : trees_) add_cache_samples(tree, samples);

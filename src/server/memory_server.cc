@@ -42,6 +42,21 @@ Result<SocketAddress> resolve_listen_address(const ServerOptions& options) {
   return addresses->front();
 }
 
+// Returns false unless `error` is a lack of descriptors or memory. Otherwise it closes the surplus
+// connections of the whole process, and waits until a retry may succeed.
+bool try_free_resources(ServerProcess& process, const Error& error) {
+  if (error.code != EMFILE && error.code != ENFILE && error.code != ENOMEM && error.code != ENOBUFS)
+    return false;
+  size_t closed_count = 0;
+  std::unique_lock lock(process.registry_mutex);
+  for (SessionRegistry* registry : process.registries)
+    closed_count += registry->close_surplus_gates();
+  lock.unlock();
+  spdlog::warn("{}; closed {} idle connections", describe_error(error), closed_count);
+  std::this_thread::sleep_for(kAcceptRetryDelay);
+  return true;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<MappedPool> pool,
@@ -88,10 +103,15 @@ MemoryServer::MemoryServer(std::shared_ptr<MappedPool> pool, const TokenKey& key
                               : nullptr),
       context_{.memory = pool_ ? pool_->get_memory() : PoolMemory({}, false),
                .key = key,
-               .process = process ? process : std::make_shared<ServerProcess>()} {}
+               .process = process ? process : std::make_shared<ServerProcess>()} {
+  const std::scoped_lock lock(context_.process->registry_mutex);
+  context_.process->registries.insert(&context_.registry);
+}
 
 MemoryServer::~MemoryServer() {
   if (context_.replica) context_.replica->close_links();
+  const std::scoped_lock lock(context_.process->registry_mutex);
+  context_.process->registries.erase(&context_.registry);
 }
 
 Result<void> MemoryServer::open_port(const ServerOptions& options) {
@@ -124,15 +144,20 @@ void MemoryServer::accept_connections(const std::stop_token& stop_token, bool ha
     SocketAddress& peer = accepted.peer_address;
     accepted.socket.reset(
         accept4(listener_.get(), peer.get_pointer(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (accepted.socket.is_valid()) {
-      if (!has_token)
-        accepted.admission =
-            check_local_peer(accepted.socket, peer, pool_ ? pool_->get_file() : no_file);
-      event_loops_[accepted_count++ % event_loops_.size()]->add_socket(std::move(accepted));
-    } else if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
-      spdlog::warn("{}", make_system_error("cannot accept a connection").value().message);
-      std::this_thread::sleep_for(kAcceptRetryDelay);
+    if (!accepted.socket.is_valid()) {
+      try_free_resources(*context_.process,
+                         make_system_error("cannot accept a connection").value());
+      continue;
     }
+    // The check needs a descriptor too.
+    while (!has_token && !stop_token.stop_requested()) {
+      accepted.admission =
+          check_local_peer(accepted.socket, peer, pool_ ? pool_->get_file() : no_file);
+      if (accepted.admission || !try_free_resources(*context_.process, accepted.admission.error()))
+        break;
+    }
+    if (stop_token.stop_requested()) return;
+    event_loops_[accepted_count++ % event_loops_.size()]->add_socket(std::move(accepted));
   }
 }
 

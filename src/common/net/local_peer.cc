@@ -200,6 +200,7 @@ Result<uint64_t> search_socket_inode(const SocketAddress& peer, const SocketAddr
 
 Result<uid_t> find_socket_owner(const SocketAddress& peer, const SocketAddress& local) {
   Result<uid_t> owner = query_socket_owner(peer, local);
+  if (!owner && (owner.error().code == EMFILE || owner.error().code == ENFILE)) return owner;
   // A client that timed out has reset its socket, which gives the same error as a missing tcp_diag.
   // A search for each such connection can take longer than the interval between them, and then the
   // accept queue never drains. With tcp_diag, the reverse query finds this end or its listener.

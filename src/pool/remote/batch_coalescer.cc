@@ -56,17 +56,27 @@ RequestOutcome BatchCoalescer::execute_batch(std::span<PoolOperation> batch, uin
   if (transfer_size + (next_group_ ? next_group_->transfer_size : 0) > kMaxGroupSize ||
       (next_group_ && next_group_->epoch != epoch)) {
     lock.unlock();
-    return execute_request_(batch, epoch, stop_token);
+    return execute_alone(batch, epoch, stop_token);
   }
   window_.record_arrival(batch_count_++);
   if (!next_group_) {
     if (may_exceed_window() || get_next_send_time() <= get_time_()) {
-      return send_request(lock, batch, 1, epoch, stop_token);
+      if (auto permit = limiter_.try_acquire_permit(RequestKind::kSmall))
+        return send_request(lock, std::move(permit), batch, 1, epoch, stop_token);
     }
     next_group_ = std::make_shared<Group>(epoch);
   }
   next_group_->transfer_size += transfer_size;
   return execute_in_group(lock, batch, stop_token);
+}
+
+RequestOutcome BatchCoalescer::execute_alone(std::span<PoolOperation> batch, uint64_t epoch,
+                                             const std::stop_token& stop_token) {
+  const bool is_large = estimate_transfer_size(batch) > kMaxGroupSize;
+  const auto permit =
+      limiter_.acquire_permit(is_large ? RequestKind::kLarge : RequestKind::kSmall, stop_token);
+  if (!permit) return {make_error(EINTR)};
+  return execute_request_(batch, epoch, stop_token);
 }
 
 BatchCoalescer::Clock::time_point BatchCoalescer::get_next_send_time() const {
@@ -93,9 +103,13 @@ RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperat
   group->operations.insert(group->operations.end(), batch.begin(), batch.end());
 
   const std::stop_callback forwarder(stop_token, [&] { group->stop_source.request_stop(); });
-  if (may_exceed_window() || (is_first_member && wait_until_due(lock, *group))) {
+  RequestLimiter::Permit permit =
+      may_exceed_window() ? limiter_.try_acquire_permit(RequestKind::kSmall) : nullptr;
+  if (permit ||
+      (is_first_member && wait_until_due(lock, *group) && wait_for_permit(lock, *group, permit))) {
     next_group_.reset();
-    group->promise.set_value(send_request(lock, group->operations, group->batch_count, group->epoch,
+    group->promise.set_value(send_request(lock, std::move(permit), group->operations,
+                                          group->batch_count, group->epoch,
                                           group->stop_source.get_token()));
     group->send_time_changed.notify_one();
   } else {
@@ -103,7 +117,7 @@ RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperat
   }
   const RequestOutcome& outcome = group->outcome.get();
   // The request has had no effect, and the damaged page may be that of another batch.
-  if (is_corruption(outcome.result)) return execute_request_(batch, group->epoch, stop_token);
+  if (is_corruption(outcome.result)) return execute_alone(batch, group->epoch, stop_token);
   if (!outcome.result) {
     const int code = stop_token.stop_requested() ? EINTR : ECONNRESET;
     return {make_error(code, "{}", outcome.result.error().message), outcome.broken_socket_id};
@@ -124,12 +138,25 @@ bool BatchCoalescer::wait_until_due(Lock& lock, Group& group) {
   return false;
 }
 
-RequestOutcome BatchCoalescer::send_request(Lock& lock, std::span<PoolOperation> operations,
-                                            size_t batch_count, uint64_t epoch,
-                                            const std::stop_token& stop_token) {
+bool BatchCoalescer::wait_for_permit(Lock& lock, Group& group, RequestLimiter::Permit& permit) {
+  permit = limiter_.try_acquire_permit(RequestKind::kSmall);
+  if (permit) return true;
+  lock.unlock();
+  permit = limiter_.acquire_permit(RequestKind::kSmall, group.stop_source.get_token());
+  lock.lock();
+  if (next_group_.get() == &group) return true;
+  permit.reset();
+  return false;
+}
+
+RequestOutcome BatchCoalescer::send_request(Lock& lock, RequestLimiter::Permit permit,
+                                            std::span<PoolOperation> operations, size_t batch_count,
+                                            uint64_t epoch, const std::stop_token& stop_token) {
   const Clock::time_point send_time = last_send_time_ = send_times_.emplace_back(get_time_());
   lock.unlock();
-  RequestOutcome outcome = execute_request_(operations, epoch, stop_token);
+  RequestOutcome outcome =
+      permit ? execute_request_(operations, epoch, stop_token) : RequestOutcome{make_error(EINTR)};
+  permit.reset();
   const Clock::time_point end_time = get_time_();
 
   lock.lock();

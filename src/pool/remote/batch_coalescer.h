@@ -1,6 +1,7 @@
 // Sends concurrent batches as one request while the network or the server has a queue. A batch that
 // finds room in the congestion window is sent at once, by itself and without a copy. A batch in an
-// UrgentScope may exceed the window, and its request includes the waiting batches.
+// UrgentScope may exceed the window, and its request includes the waiting batches. Every request
+// needs a permit of the RequestLimiter, and batches also gather while they wait for one.
 //
 // Invariants:
 // 1. All members of a group have the same epoch, and get the same `broken_socket_id`. So each one
@@ -8,7 +9,7 @@
 // 2. No member returns before the request has ended, since that uses its buffers. A stop request of
 //    one member therefore ends the request, and the others get ECONNRESET.
 // 3. A request leaves the window after a few round-trip times, so a stalled socket delays only the
-//    batches that it carries.
+//    batches that it carries, as long as another permit exists.
 #pragma once
 
 #include <condition_variable>
@@ -18,6 +19,7 @@
 #include <vector>
 
 #include "pool/remote/congestion_window.h"
+#include "pool/remote/request_limiter.h"
 #include "pool/remote/socket_pool.h"
 
 namespace poolfs {
@@ -39,6 +41,8 @@ class BatchCoalescer {
 
   RequestOutcome execute_batch(std::span<PoolOperation> batch, uint64_t epoch,
                                const std::stop_token& stop_token);
+  // For the requests that bypass execute_batch().
+  RequestLimiter& get_limiter() { return limiter_; }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
@@ -47,16 +51,23 @@ class BatchCoalescer {
   // Returns a time in the past if a request may be sent now.
   Clock::time_point get_next_send_time() const;
   bool may_exceed_window() const;
+  RequestOutcome execute_alone(std::span<PoolOperation> batch, uint64_t epoch,
+                               const std::stop_token& stop_token);
   // Returns false if an urgent member has sent `group` meanwhile.
   bool wait_until_due(Lock& lock, Group& group);
+  // The same. `permit` stays null after a stop request.
+  bool wait_for_permit(Lock& lock, Group& group, RequestLimiter::Permit& permit);
   // These two take `lock` locked, and leave it unlocked.
   RequestOutcome execute_in_group(Lock& lock, std::span<PoolOperation> batch,
                                   const std::stop_token& stop_token);
-  RequestOutcome send_request(Lock& lock, std::span<PoolOperation> operations, size_t batch_count,
+  RequestOutcome send_request(Lock& lock, RequestLimiter::Permit permit,
+                              std::span<PoolOperation> operations, size_t batch_count,
                               uint64_t epoch, const std::stop_token& stop_token);
 
   const RequestFunction execute_request_;
   const TimeFunction get_time_;
+
+  RequestLimiter limiter_;
 
   std::mutex mutex_;
   CongestionWindow window_;

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "common/exponential_backoff.h"
-
 namespace poolfs {
 namespace {
 
@@ -19,12 +17,14 @@ double to_seconds(std::chrono::duration<double> duration) { return duration.coun
 }  // namespace
 
 OutageTracker::OutageTracker(std::string url, std::optional<milliseconds> timeout,
-                             milliseconds stall_timeout, Probe probe)
+                             milliseconds stall_timeout, Probe probe,
+                             std::shared_ptr<TaskScheduler> scheduler)
     : url_(std::move(url)),
       timeout_(timeout),
       stall_timeout_(stall_timeout),
       probe_(std::move(probe)),
-      probe_thread_(std::bind_front(&OutageTracker::run_probes, this)) {}
+      probe_backoff_(kMinProbeDelay, kMaxProbeDelay),
+      probe_task_(std::move(scheduler), std::bind_front(&OutageTracker::run_probe, this)) {}
 
 void OutageTracker::record_failure(const Error& cause, Clock::duration wait_duration) {
   const std::scoped_lock lock(mutex_);
@@ -39,7 +39,7 @@ void OutageTracker::record_failure(const Error& cause, Clock::duration wait_dura
   observed_duration_ = {};
   has_reply_ = false;
   has_outage_ = true;
-  state_changed_.notify_all();
+  probe_task_.schedule_run();
 }
 
 // One interval counts for at most `stall_timeout_`. A longer one means that this process was
@@ -79,26 +79,21 @@ Result<void> OutageTracker::wait_for_server(const std::stop_token& stop_token) {
   return make_error(EINTR);
 }
 
-void OutageTracker::run_probes(const std::stop_token& stop_token) {
-  pthread_setname_np(pthread_self(), "server-probe");
-  std::unique_lock lock(mutex_);
-  ExponentialBackoff backoff(kMinProbeDelay, kMaxProbeDelay);
-  while (state_changed_.wait(lock, stop_token, [this] { return has_outage(); })) {
-    lock.unlock();
-    const Result<void> result = probe_(stop_token);
-    lock.lock();
-    if (stop_token.stop_requested()) return;
-    if (result) {
-      end_outage();
-      backoff.reset_delay();
-      continue;
-    }
-    if (std::exchange(cause_, result.error()).code != result.error().code) {
-      spdlog::warn("{}; retrying", cause_.message);
-    }
-    update_timeout();
-    state_changed_.wait_for(lock, stop_token, backoff.take_delay(), [] { return false; });
+std::optional<OutageTracker::Clock::time_point> OutageTracker::run_probe(
+    const std::stop_token& stop_token) {
+  const Result<void> result = probe_(stop_token);
+  const std::scoped_lock lock(mutex_);
+  if (stop_token.stop_requested()) return std::nullopt;
+  if (result) {
+    end_outage();
+    probe_backoff_.reset_delay();
+    return std::nullopt;
   }
+  if (std::exchange(cause_, result.error()).code != result.error().code) {
+    spdlog::warn("{}; retrying", cause_.message);
+  }
+  update_timeout();
+  return Clock::now() + probe_backoff_.take_delay();
 }
 
 std::stop_token OutageTracker::get_timeout_token() {

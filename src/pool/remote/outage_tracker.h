@@ -2,16 +2,17 @@
 //
 // Invariants:
 // 1. An outage lasts from the start of a wait that failed until a handshake succeeds.
-// 2. During an outage only the probe thread connects. So no call waits for the timeout of a
+// 2. During an outage only the probe task connects. So no call waits for the timeout of a
 //    handshake, and the outage ends even if no call is waiting.
 #pragma once
 
 #include <condition_variable>
 #include <functional>
 #include <mutex>
-#include <thread>
 
+#include "common/exponential_backoff.h"
 #include "common/result.h"
+#include "pool/remote/task_scheduler.h"
 #include "poolfs/open_pool.h"
 
 namespace poolfs {
@@ -24,7 +25,8 @@ class OutageTracker {
   using Probe = std::function<Result<void>(const std::stop_token&)>;
 
   OutageTracker(std::string url, std::optional<std::chrono::milliseconds> timeout,
-                std::chrono::milliseconds stall_timeout, Probe probe);
+                std::chrono::milliseconds stall_timeout, Probe probe,
+                std::shared_ptr<TaskScheduler> scheduler);
 
   // Begins an outage, unless there is one. `wait_duration` is the time that the failure took.
   void record_failure(const Error& cause, Clock::duration wait_duration);
@@ -39,7 +41,7 @@ class OutageTracker {
   ServerStatus get_status();
 
  private:
-  void run_probes(const std::stop_token& stop_token);
+  std::optional<Clock::time_point> run_probe(const std::stop_token& stop_token);
   // These require `mutex_`.
   void update_timeout();
   void end_outage();
@@ -65,7 +67,8 @@ class OutageTracker {
   std::atomic<bool> has_reply_ = false;
   bool is_timed_out_ = false;
 
-  std::jthread probe_thread_;
+  ExponentialBackoff<std::chrono::milliseconds> probe_backoff_;
+  TaskScheduler::Task probe_task_;
 };
 
 }  // namespace poolfs

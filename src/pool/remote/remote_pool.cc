@@ -15,6 +15,8 @@ namespace {
 using Clock = RetryTimer::Clock;
 
 constexpr std::chrono::milliseconds kRevocationRetryDelay{20};
+// The duration of a larger request depends on the bandwidth.
+constexpr size_t kMaxTimedRequestSize = size_t{64} << 10;
 
 Result<void> send_revocation(ClientSocket& socket, uint64_t incarnation,
                              const std::stop_token& stop_token) {
@@ -28,14 +30,24 @@ Result<void> send_revocation(ClientSocket& socket, uint64_t incarnation,
 
 // What the connections of one incarnation share.
 struct RemotePool::Transport {
-  Transport(ServerConnector& connector, uint64_t incarnation) : sockets(connector, incarnation) {}
+  Transport(ServerConnector& server_connector, uint64_t incarnation)
+      : connector(server_connector), sockets(connector, incarnation) {}
 
+  RequestOutcome execute_request(std::span<PoolOperation> operations, uint64_t epoch,
+                                 const std::stop_token& stop_token) {
+    const Clock::time_point start_time = Clock::now();
+    RequestOutcome outcome = sockets.finish_request(
+        sockets.start_request(operations, epoch, stop_token), operations, stop_token);
+    if (outcome.result && connector.get_locator() == nullptr &&
+        estimate_transfer_size(operations) <= kMaxTimedRequestSize) {
+      connector.record_round_trip(Clock::now() - start_time);
+    }
+    return outcome;
+  }
+
+  ServerConnector& connector;
   SocketPool sockets;
-  BatchCoalescer coalescer{
-      [this](std::span<PoolOperation> operations, uint64_t epoch, const std::stop_token& token) {
-        return sockets.finish_request(sockets.start_request(operations, epoch, token), operations,
-                                      token);
-      }};
+  BatchCoalescer coalescer{std::bind_front(&Transport::execute_request, this)};
 };
 
 // R11: a batch is sent at most once. After any failure, nothing is sent before reconnect().
@@ -52,14 +64,18 @@ class RemotePool::Connection final : public PoolConnection {
   }
 
   // Bypasses the coalescer: a group could not be sent while its members wait for other servers.
+  // Without a permit, it leaves the batch to finish_batch().
   void start_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) override {
     if (!needs_request(batch).value_or(false)) return;
+    permit_ = transport_->coalescer.get_limiter().try_acquire_permit(RequestKind::kStarted);
+    if (!permit_) return;
     start_time_ = Clock::now();
     started_request_ = transport_->sockets.start_request(batch, epoch_, stop_token);
   }
 
   Result<size_t> finish_batch(std::span<PoolOperation> batch,
                               const std::stop_token& stop_token) override {
+    const RequestLimiter::Permit permit = std::move(permit_);
     auto request = std::exchange(started_request_, std::nullopt);
     if (!request) return execute(batch, stop_token);
     return accept_outcome(
@@ -117,6 +133,7 @@ class RemotePool::Connection final : public PoolConnection {
   bool is_broken_ = true;
   uint64_t epoch_ = 0;
   uint64_t broken_socket_id_ = 0;
+  RequestLimiter::Permit permit_;  // Of `started_request_`.
   std::optional<SocketPool::StartedRequest> started_request_;
 };
 

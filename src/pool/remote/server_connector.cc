@@ -37,10 +37,24 @@ ServerConnector::ServerConnector(std::string url, const TokenKey& key,
     : url_(std::move(url)),
       key_(key),
       ring_(options.ring),
+      scheduler_(options.scheduler),
       reconnect_timeout_(options.reconnect_timeout),
       stall_timeout_(choose_stall_timeout(options)),
       outages_(url_, options.reconnect_timeout, stall_timeout_,
-               std::bind_front(&ServerConnector::probe_server, this)) {}
+               std::bind_front(&ServerConnector::probe_server, this), scheduler_) {}
+
+ServerStatus ServerConnector::get_status() {
+  ServerStatus status = outages_.get_status();
+  if (ReplicaLocator* locator = locator_) {
+    status.round_trips = locator->list_round_trips();
+    MemberAddresses addresses;
+    for (const ServerRoundTrip& server : status.round_trips) addresses.push_back(server.address);
+    status.url = format_member_url(addresses);
+  } else {
+    status.round_trips = {{url_.substr(kTcpScheme.size()), round_trip_.get_average()}};
+  }
+  return status;
+}
 
 void ServerConnector::record_failed_request(const Error& error) {
   // After any other error, the reconnection shows at once whether the server is gone.
@@ -57,8 +71,8 @@ ReplicaLocator::WaitScope ServerConnector::begin_wait() const {
 Result<void> ServerConnector::start_locator() {
   const std::scoped_lock lock(address_mutex_);
   if (owned_locator_) return {};
-  owned_locator_ =
-      std::make_unique<ReplicaLocator>(TRY(parse_pool_url(url_)).members[0], key_, ring_);
+  owned_locator_ = std::make_unique<ReplicaLocator>(TRY(parse_pool_url(url_)).members[0], key_,
+                                                    ring_, scheduler_);
   locator_ = owned_locator_.get();
   return {};
 }

@@ -8,6 +8,7 @@
 #include "pool/remote/outage_tracker.h"
 #include "pool/remote/replicas/replica_locator.h"
 #include "pool/remote/retry_timer.h"
+#include "pool/remote/round_trip_average.h"
 
 namespace poolfs {
 
@@ -18,6 +19,8 @@ struct RemotePoolOptions {
   std::optional<std::chrono::milliseconds> stall_timeout{};
   std::optional<std::chrono::milliseconds> reconnect_timeout{};  // As in PoolOptions.
   std::shared_ptr<RingDirectory> ring{};                         // Set by open_remote_pool().
+  // The members that are opened with copies of these options share its threads.
+  std::shared_ptr<TaskScheduler> scheduler = std::make_shared<TaskScheduler>();
 };
 
 struct RunSocket {
@@ -50,7 +53,10 @@ class ServerConnector {
   }
   // For a request on an open socket.
   void record_failed_request(const Error& error);
-  ServerStatus get_status() { return outages_.get_status(); }
+  // For a server without replicas. The locator times its own polls.
+  void record_round_trip(RoundTripAverage::Duration time) { round_trip_.record_sample(time); }
+  ServerStatus get_status();
+  const std::shared_ptr<TaskScheduler>& get_scheduler() const { return scheduler_; }
   RetryTimer make_retry_timer() const { return {reconnect_timeout_, stall_timeout_}; }
   // Null until the member is known to be replicated.
   ReplicaLocator* get_locator() const { return locator_; }
@@ -79,10 +85,12 @@ class ServerConnector {
   const std::string url_;
   const TokenKey key_;
   const std::shared_ptr<RingDirectory> ring_;
+  const std::shared_ptr<TaskScheduler> scheduler_;
   const std::optional<std::chrono::milliseconds> reconnect_timeout_;
   const std::chrono::milliseconds stall_timeout_;
   uint64_t pool_size_ = 0;  // Constant after the first open_socket().
   ObservedHistory history_;
+  RoundTripAverage round_trip_;
   std::mutex address_mutex_;
   // Numeric after the first connection. Only probes resolve `url_` again, since nothing can
   // interrupt a name resolution.

@@ -6,13 +6,16 @@
 
 #include "common/thread/interruptible_sleep.h"
 #include "pool/protocol/batch_codec.h"
+#include "pool/remote/request_limiter.h"
 
 namespace poolfs {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::chrono::seconds kMaxIdleTime{60};
+// With more than one, a stalled handshake delays no other thread.
+constexpr size_t kMaxPendingReconnectionCount = 2;
+constexpr size_t kMaxClosedSocketIdCount = 2 * kMaxRequestCount;
 constexpr milliseconds kMaxRepairPollDelay{20};
 
 tl::unexpected<Error> make_epoch_error() {
@@ -23,24 +26,52 @@ tl::unexpected<Error> make_epoch_error() {
 
 Result<uint64_t> SocketPool::reconnect(uint64_t failed_epoch, uint64_t broken_socket_id,
                                        const std::stop_token& stop_token) {
-  if (const auto epoch = find_usable_epoch(failed_epoch, broken_socket_id)) return *epoch;
-  const SingleFlight::Attempt attempt = reconnection_.begin_or_await_attempt(stop_token);
-  if (const auto epoch = find_usable_epoch(failed_epoch, broken_socket_id)) return *epoch;
+  std::unique_lock lock(mutex_);
+  const auto is_usable = [&, initial_count = reconnection_count_] {
+    return is_epoch_usable(failed_epoch, broken_socket_id, initial_count);
+  };
+  if (!reconnection_ended_.wait(lock, stop_token, [&] {
+        return is_usable() || pending_reconnection_count_ < kMaxPendingReconnectionCount;
+      })) {
+    return make_error(EINTR);
+  }
+  if (is_usable()) return epoch_;
+  ++pending_reconnection_count_;
+  lock.unlock();
   ConnectionIdentity identity{.incarnation = incarnation_, .replaced_id = broken_socket_id};
-  RunSocket connection = TRY(connector_.wait_for_socket(identity, stop_token));
-  const uint64_t epoch = connection.epoch;
-  release_socket(adopt_socket(std::move(connection), identity));
-  const std::scoped_lock lock(mutex_);
-  if (failed_epoch != 0 && failed_epoch != epoch) ended_epoch_ = failed_epoch;
+  Result<uint64_t> epoch =
+      connector_.wait_for_socket(identity, stop_token).map([&](RunSocket connection) {
+        const uint64_t new_epoch = connection.epoch;
+        record_reconnection(adopt_socket(std::move(connection), identity), failed_epoch,
+                            broken_socket_id);
+        return new_epoch;
+      });
+  lock.lock();
+  --pending_reconnection_count_;
+  reconnection_ended_.notify_all();
   return epoch;
 }
 
-std::optional<uint64_t> SocketPool::find_usable_epoch(uint64_t failed_epoch,
-                                                      uint64_t broken_socket_id) {
+bool SocketPool::is_epoch_usable(uint64_t failed_epoch, uint64_t broken_socket_id,
+                                 uint64_t initial_reconnection_count) const {
+  const bool may_still_execute = broken_socket_id != 0 && failed_epoch != ended_epoch_ &&
+                                 std::ranges::count(closed_socket_ids_, broken_socket_id) == 0;
+  return !may_still_execute && is_healthy_ &&
+         (epoch_ != failed_epoch || reconnection_count_ != initial_reconnection_count);
+}
+
+void SocketPool::record_reconnection(SocketLease lease, uint64_t failed_epoch,
+                                     uint64_t broken_socket_id) {
+  const uint64_t epoch = lease.front().connection.epoch;
   const std::scoped_lock lock(mutex_);
-  const bool may_still_execute = broken_socket_id != 0 && failed_epoch != ended_epoch_;
-  if (may_still_execute || !is_healthy_ || epoch_ == failed_epoch) return std::nullopt;
-  return epoch_;
+  ++reconnection_count_;
+  if (failed_epoch != 0 && failed_epoch != epoch) ended_epoch_ = failed_epoch;
+  if (broken_socket_id != 0) closed_socket_ids_.push_back(broken_socket_id);
+  if (closed_socket_ids_.size() > kMaxClosedSocketIdCount) closed_socket_ids_.pop_front();
+  if (epoch != epoch_) return;
+  // The new socket has no permit, so it replaces an idle one, which may be broken too.
+  if (!idle_sockets_.empty()) idle_sockets_.pop_back();
+  idle_sockets_.splice(idle_sockets_.begin(), lease);
 }
 
 SocketPool::StartedRequest SocketPool::start_request(std::span<const PoolOperation> operations,
@@ -178,6 +209,7 @@ Result<SocketPool::SocketLease> SocketPool::take_idle_socket(uint64_t epoch) {
   if (socket == idle_sockets_.end()) socket = idle_sockets_.begin();
   if (socket == idle_sockets_.end()) return lease;
   lease.splice(lease.end(), idle_sockets_, socket);
+  surplus_.record_idle_count(idle_sockets_.size());
   return lease;
 }
 
@@ -197,13 +229,21 @@ SocketPool::SocketLease SocketPool::adopt_socket(RunSocket connection,
 // Whatever remains in `lease` is closed after the mutex is released.
 void SocketPool::release_socket(SocketLease lease) {
   lease.front().last_cpu = sched_getcpu();
-  const auto now = lease.front().release_time = std::chrono::steady_clock::now();
   const std::scoped_lock lock(mutex_);
-  if (lease.front().connection.epoch != epoch_) return;
+  if (lease.front().connection.epoch != epoch_ || idle_sockets_.size() >= kMaxRequestCount) return;
   idle_sockets_.splice(idle_sockets_.begin(), lease);
-  if (now - idle_sockets_.back().release_time > kMaxIdleTime) {
-    lease.splice(lease.end(), idle_sockets_, std::prev(idle_sockets_.end()));
-  }
+  if (idle_sockets_.size() > 1 && !std::exchange(is_surplus_task_scheduled_, true))
+    surplus_task_.schedule_run(surplus_.get_end_time());
+}
+
+std::optional<TaskScheduler::Clock::time_point> SocketPool::close_surplus_sockets() {
+  const auto now = TaskScheduler::Clock::now();
+  const std::scoped_lock lock(mutex_);
+  for (size_t count = surplus_.take_surplus_count(idle_sockets_.size(), now); count != 0; --count)
+    idle_sockets_.pop_back();
+  is_surplus_task_scheduled_ = idle_sockets_.size() > 1;
+  if (!is_surplus_task_scheduled_) return std::nullopt;
+  return surplus_.get_end_time();
 }
 
 void SocketPool::close_idle_sockets(uint64_t epoch) {

@@ -1,5 +1,6 @@
 // The sockets of one incarnation to one memory server. A request borrows a socket for one round
-// trip, so their number follows the requests in flight, and not the PoolConnections.
+// trip, so their number follows the requests in flight (request_limiter.h), and not the
+// PoolConnections.
 //
 // Invariants, which give each PoolConnection the semantics of a socket of its own:
 // 1. The server gives each socket an epoch, which changes when the server restarts or revokes the
@@ -13,11 +14,12 @@
 #pragma once
 
 #include <chrono>
+#include <deque>
 #include <list>
 #include <mutex>
 
 #include "pool/remote/server_connector.h"
-#include "pool/remote/single_flight.h"
+#include "pool/remote/surplus_tracker.h"
 
 namespace poolfs {
 
@@ -35,7 +37,6 @@ class SocketPool {
     ByteBuffer request{};
     std::vector<iovec> buffers{};
     int last_cpu = 0;
-    std::chrono::steady_clock::time_point release_time{};
   };
   // Holds one socket. As a list node, it moves to and from the pool without an allocation.
   using SocketLease = std::list<Socket>;
@@ -66,8 +67,11 @@ class SocketPool {
                                 const std::stop_token& stop_token);
 
  private:
-  // Empty if reconnect() needs a handshake.
-  std::optional<uint64_t> find_usable_epoch(uint64_t failed_epoch, uint64_t broken_socket_id);
+  // False if reconnect() needs a handshake. Requires `mutex_`.
+  bool is_epoch_usable(uint64_t failed_epoch, uint64_t broken_socket_id,
+                       uint64_t initial_reconnection_count) const;
+  void record_reconnection(SocketLease lease, uint64_t failed_epoch, uint64_t broken_socket_id);
+  std::optional<TaskScheduler::Clock::time_point> close_surplus_sockets();
   Result<SocketLease> acquire_socket(uint64_t epoch, const std::stop_token& stop_token);
   // The lease is empty if no socket is idle.
   Result<SocketLease> take_idle_socket(uint64_t epoch);
@@ -83,13 +87,22 @@ class SocketPool {
 
   ServerConnector& connector_;
   const uint64_t incarnation_;
-  SingleFlight reconnection_{get_system_environment()};
 
   std::mutex mutex_;
   uint64_t epoch_ = 0;              // Of the latest handshake.
   uint64_t ended_epoch_ = 0;        // No request of this epoch can take effect any more.
   bool is_healthy_ = false;         // No request has failed since that handshake.
   std::list<Socket> idle_sockets_;  // All of `epoch_`, the most recently used first.
+  SurplusTracker surplus_;
+  bool is_surplus_task_scheduled_ = false;
+  std::condition_variable_any reconnection_ended_;
+  size_t pending_reconnection_count_ = 0;
+  uint64_t reconnection_count_ = 0;         // Of those that have succeeded.
+  std::deque<uint64_t> closed_socket_ids_;  // The latest that the server has closed on request.
+
+  TaskScheduler::Task surplus_task_{connector_.get_scheduler(), [this](const std::stop_token&) {
+                                      return close_surplus_sockets();
+                                    }};
 };
 
 }  // namespace poolfs

@@ -4,6 +4,7 @@
 #include "server/replication/arbiter.h"
 #include "server/server_statistics.h"
 #include "server/session/byte_stream.h"
+#include "server/session/session_registry.h"
 #include "server/session/stream_buffer.h"
 
 namespace poolfs {
@@ -13,6 +14,8 @@ struct ServerProcess {
   ServerStatistics statistics;
   std::mutex arbiter_mutex;
   Arbiter arbiter{generate_random_id()};  // Its run ID identifies the process.
+  std::mutex registry_mutex{};
+  std::set<SessionRegistry*> registries{};  // Their sessions share one limit of descriptors.
 };
 
 // The server's side of an authenticated connection with ConnectionPurpose::kControl. It carries

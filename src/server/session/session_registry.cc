@@ -40,4 +40,26 @@ size_t SessionRegistry::revoke_incarnation(uint64_t incarnation) {
   return closed_count;
 }
 
+// All hosts share incarnation 0, with about one connection each.
+size_t SessionRegistry::close_surplus_gates() {
+  const std::scoped_lock lock(mutex_);
+  size_t closed_count = 0;
+  for (auto entry = gates_.lower_bound({1, 0}); entry != gates_.end();) {
+    const auto has_same_incarnation = [&](auto other) {
+      return other->first.first == entry->first.first;
+    };
+    const bool has_sibling =
+        (entry != gates_.begin() && has_same_incarnation(std::prev(entry))) ||
+        (std::next(entry) != gates_.end() && has_same_incarnation(std::next(entry)));
+    if (entry->second->take_use() || !has_sibling) {
+      ++entry;
+      continue;
+    }
+    entry->second->close_gate();
+    entry = gates_.erase(entry);
+    ++closed_count;
+  }
+  return closed_count;
+}
+
 }  // namespace poolfs

@@ -11,6 +11,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -30,8 +31,11 @@ class ExecutionGate {
   Result<void> run_if_open(const Function& function) {
     const std::scoped_lock lock(mutex_);
     if (!is_open_) return make_error(ECANCELED, "the connection was replaced or revoked");
+    was_used_.store(true, std::memory_order_relaxed);
     return function();
   }
+  // True if the gate is new, or was used since the previous call.
+  bool take_use() { return was_used_.exchange(false, std::memory_order_relaxed); }
 
   // Never waits for the network: a batch releases the mutex while it lacks bulk data.
   void close_gate();
@@ -39,6 +43,7 @@ class ExecutionGate {
  private:
   std::mutex mutex_;
   bool is_open_ = true;
+  std::atomic<bool> was_used_ = true;
   std::function<void()> on_close_;
 };
 
@@ -50,6 +55,9 @@ class SessionRegistry {
   void remove_session(const ConnectionIdentity& identity, const ExecutionGate& gate);
   // Returns the number of gates that it closed.
   size_t revoke_incarnation(uint64_t incarnation);
+  // Closes each gate that was not used since the previous call, except the last of an incarnation.
+  // Returns their number. A host notices that at its next request, and reconnects (R11).
+  size_t close_surplus_gates();
 
  private:
   // Incarnations may share a counter. That bounds the memory, and costs one needless reconnect().

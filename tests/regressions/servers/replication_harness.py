@@ -98,12 +98,12 @@ class Ring:
             self.start_server(index)
         return self.wait_for_redundancy()
 
-    def mount_pool(self):
+    def mount_pool(self, *options):
         name = f"mount{len(self.mounts)}"
         path = f"{self.directory}/{name}"
         os.mkdir(path)
         daemon = self.start_process(
-            name, "mount", self.url, path, "--foreground", "--fuse-transport", "dev"
+            name, "mount", self.url, path, "--foreground", "--fuse-transport", "dev", *options
         )
         self.mounts.append((daemon, path))
         for _ in range(200):

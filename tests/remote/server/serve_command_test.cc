@@ -1,6 +1,9 @@
+#include <sys/resource.h>
+
 #include <csignal>
 #include <future>
 
+#include "remote/raw_socket.h"
 #include "remote/server_fixture.h"
 #include "support/commands.h"
 #include "support/paths.h"
@@ -45,6 +48,19 @@ TEST_F(ServeCommandTest, PausedServerKeepsThePoolUntilItIsKilled) {
   REQUIRE(connection->reconnect({}));
   auto compare = PoolOperation::make_compare({}, {.value = 7});
   EXPECT_EQ(REQUIRE(connection->execute({&compare, 1}, {})), 1);
+}
+
+TEST_F(ServeCommandTest, ServerAtItsDescriptorLimitClosesOnlySurplusConnections) {
+  constexpr rlimit kLimit{64, 64};
+  const auto pool = REQUIRE(open_pool(url_));
+  const auto only_connection = open_connection(*pool, 1);
+  ASSERT_EQ(prlimit(server_->get_pid(), RLIMIT_NOFILE, &kLimit, nullptr), 0);
+  std::vector<ClientSocket> idle_sockets;
+  for (uint64_t id = 1; id <= 2 * kLimit.rlim_cur; ++id) {
+    idle_sockets.push_back(
+        connect_authenticated_socket(port_.get_address(), {.incarnation = 2, .connection_id = id}));
+  }
+  EXPECT_OK(store_value(*only_connection, 7));
 }
 
 TEST_F(ServeCommandTest, ExportsMetricsAndExitsOnSigterm) {

@@ -3,14 +3,14 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "pool/remote/request_limiter.h"
+
 namespace poolfs {
 namespace {
 
 // Below the servers' failover timeout, so that a silent backup delays no call any longer than that.
 constexpr int kAnswerTimeoutMilliseconds = 300;
 constexpr size_t kAnswerFrameSize = kFrameHeaderSize + sizeof(BackupAnswer);
-constexpr size_t kSpareSocketCount = 2;
-constexpr std::chrono::seconds kMaxIdleTime{60};
 
 }  // namespace
 
@@ -53,25 +53,37 @@ Result<void> BackupSocket::confirm_result(FrameType result_type, int primary_soc
 
 std::optional<BackupSocket> BackupSocketPool::take_socket() {
   const std::scoped_lock lock(mutex_);
-  if (sockets_.empty()) return std::nullopt;
-  BackupSocket socket = std::move(sockets_.back().socket);
+  if (sockets_.empty()) {
+    is_exhausted_ = true;
+    return std::nullopt;
+  }
+  BackupSocket socket = std::move(sockets_.back());
   sockets_.pop_back();
+  surplus_.record_idle_count(sockets_.size());
   return socket;
 }
 
 void BackupSocketPool::return_socket(BackupSocket socket) {
   const std::scoped_lock lock(mutex_);
-  if (socket.get_route().log_id != log_id_) return;
-  sockets_.push_back({std::move(socket), std::chrono::steady_clock::now()});
+  if (socket.get_route().log_id == log_id_ && sockets_.size() < kMaxRequestCount)
+    sockets_.push_back(std::move(socket));
+}
+
+void BackupSocketPool::add_socket(BackupSocket socket) {
+  return_socket(std::move(socket));
+  const std::scoped_lock lock(mutex_);
+  is_exhausted_ = false;
 }
 
 void BackupSocketPool::select_log(uint64_t log_id) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(log_id_, log_id) != log_id) sockets_.clear();
-  if (sockets_.size() > 2 * kSpareSocketCount &&
-      std::chrono::steady_clock::now() - sockets_.front().return_time > kMaxIdleTime) {
-    sockets_.pop_front();
+  if (std::exchange(log_id_, log_id) != log_id) {
+    sockets_.clear();
+    is_exhausted_ = true;
   }
+  const auto now = SurplusTracker::Clock::now();
+  for (size_t count = surplus_.take_surplus_count(sockets_.size(), now); count != 0; --count)
+    sockets_.pop_front();
 }
 
 bool BackupSocketPool::has_log() {
@@ -81,7 +93,7 @@ bool BackupSocketPool::has_log() {
 
 bool BackupSocketPool::needs_socket() {
   const std::scoped_lock lock(mutex_);
-  return log_id_ != 0 && sockets_.size() < kSpareSocketCount;
+  return log_id_ != 0 && is_exhausted_;
 }
 
 }  // namespace poolfs

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "pool/remote/replicas/control_client.h"
+#include "pool/remote/surplus_tracker.h"
 
 namespace poolfs {
 
@@ -38,20 +39,19 @@ class BackupSocketPool {
  public:
   std::optional<BackupSocket> take_socket();
   void return_socket(BackupSocket socket);
-  // Closes the sockets of other logs, and one that has long been idle. 0 means no backup.
+  void add_socket(BackupSocket socket);
+  // Closes the sockets of other logs, and the surplus ones. 0 means no backup.
   void select_log(uint64_t log_id);
   bool has_log();
+  // True for a new log, and after take_socket() has found none, until the next add_socket().
   bool needs_socket();
 
  private:
-  struct IdleSocket {
-    BackupSocket socket;
-    std::chrono::steady_clock::time_point return_time;
-  };
-
   std::mutex mutex_;
   uint64_t log_id_ = 0;
-  std::deque<IdleSocket> sockets_;  // The most recently used last.
+  bool is_exhausted_ = false;
+  std::deque<BackupSocket> sockets_;  // The most recently used last.
+  SurplusTracker surplus_;
 };
 
 }  // namespace poolfs

@@ -20,10 +20,13 @@ Result<Frame> ControlClient::exchange_frames(std::span<const std::byte> request,
     socket_ = std::move(socket);
     consumed_size_ = input_.size();
   }
+  const auto send_time = std::chrono::steady_clock::now();
   iovec buffer{const_cast<std::byte*>(request.data()), request.size()};
   // After a failure, the reception fails too, but first reads what arrived during a pause.
   std::ignore = socket_->send_buffers({&buffer, 1}, stop_token);
-  return receive_next_reply(stop_token);
+  Result<Frame> reply = receive_next_reply(stop_token);
+  wait_time_ = std::chrono::steady_clock::now() - send_time;
+  return reply;
 }
 
 Result<Frame> ControlClient::receive_next_reply(const std::stop_token& stop_token) {

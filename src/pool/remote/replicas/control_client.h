@@ -30,6 +30,8 @@ class ControlClient {
                                      const std::stop_token& stop_token = {});
   // Of the latest connection.
   const std::string& get_numeric_address() const { return numeric_address_; }
+  // Of the latest request that was sent, until its reply or its failure. Excludes the handshake.
+  std::chrono::steady_clock::duration get_latest_wait_time() const { return wait_time_; }
   // Also has the addresses that arrived before a failure of the connection.
   std::set<std::string> take_announced_addresses() {
     return std::exchange(announced_addresses_, {});
@@ -43,6 +45,7 @@ class ControlClient {
   std::chrono::milliseconds timeout_;
   std::optional<ClientSocket> socket_;
   std::string numeric_address_;
+  std::chrono::steady_clock::duration wait_time_{};
   ByteBuffer input_;
   size_t consumed_size_ = 0;  // Of `input_`.
   std::set<std::string> announced_addresses_;

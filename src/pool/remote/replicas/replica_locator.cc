@@ -22,9 +22,19 @@ const ReplicaStatus* get_status(const auto& server) {
 
 }  // namespace
 
+ReplicaLocator::Server::Server(ReplicaLocator& locator, const std::string& server_address,
+                               bool is_in_url)
+    : address(server_address),
+      is_listed(is_in_url),
+      is_in_latest_pair(is_in_url),
+      client(address, locator.key_),
+      poller(locator.scheduler_,
+             std::bind_front(&ReplicaLocator::run_poller, &locator, std::ref(*this))) {}
+
 ReplicaLocator::ReplicaLocator(const std::vector<std::string>& addresses, const TokenKey& key,
-                               std::shared_ptr<RingDirectory> ring)
-    : key_(key), ring_(std::move(ring)) {
+                               std::shared_ptr<RingDirectory> ring,
+                               std::shared_ptr<TaskScheduler> scheduler)
+    : key_(key), ring_(std::move(ring)), scheduler_(std::move(scheduler)) {
   const std::scoped_lock lock(mutex_);
   for (const std::string& address : addresses) add_server(address, true);
 }
@@ -32,19 +42,17 @@ ReplicaLocator::ReplicaLocator(const std::vector<std::string>& addresses, const 
 ReplicaLocator::~ReplicaLocator() {
   {
     const std::scoped_lock lock(mutex_);
-    stop_source_.request_stop();
+    is_stopping_ = true;
   }
-  for (Server& server : servers_) server.poller.join();
+  for (Server& server : servers_) server.poller.stop_and_wait();
 }
 
 void ReplicaLocator::add_server(const std::string& address, bool is_listed) {
-  if (stop_source_.stop_requested() ||
-      std::ranges::find(servers_, address, &Server::address) != servers_.end()) {
+  if (is_stopping_ || std::ranges::find(servers_, address, &Server::address) != servers_.end()) {
     return;
   }
   if (!is_listed) spdlog::info("{} is announced as a replica", address);
-  Server& server = servers_.emplace_back(Server{address, is_listed});
-  server.poller = std::jthread([this, &server] { run_poller(server, stop_source_.get_token()); });
+  servers_.emplace_back(*this, address, is_listed).poller.schedule_run();
 }
 
 Result<void> ReplicaLocator::wait_for_first_primary(Clock::duration timeout) {
@@ -87,9 +95,19 @@ tl::unexpected<Error> ReplicaLocator::describe_servers() const {
 void ReplicaLocator::search_primary(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   ++search_count_;
-  work_added_.notify_all();
+  for (Server& server : servers_) server.poller.schedule_run();
   status_received_.wait_for(lock, stop_token, kFastPollPeriod,
                             [this, previous = primary_] { return primary_ != previous; });
+}
+
+std::vector<ServerRoundTrip> ReplicaLocator::list_round_trips() {
+  std::vector<ServerRoundTrip> round_trips;
+  const std::scoped_lock lock(mutex_);
+  for (const Server& server : servers_) {
+    if (server.is_in_latest_pair)
+      round_trips.push_back({server.address, server.round_trip.get_average()});
+  }
+  return round_trips;
 }
 
 ReplicaLocator::WaitScope ReplicaLocator::begin_wait() {
@@ -104,7 +122,10 @@ bool ReplicaLocator::is_stalled() const {
 
 std::optional<BackupSocket> ReplicaLocator::take_backup_socket() {
   std::optional<BackupSocket> socket = backup_sockets_.take_socket();
-  if (backup_sockets_.needs_socket()) work_added_.notify_all();
+  if (!socket && backup_sockets_.needs_socket()) {
+    const std::scoped_lock lock(mutex_);
+    if (backup_ != nullptr) backup_->poller.schedule_run();
+  }
   return socket;
 }
 
@@ -130,31 +151,25 @@ milliseconds ReplicaLocator::choose_poll_period() {
   return backup_sockets_.has_log() ? kSlowPollPeriod : kDegradedPollPeriod;
 }
 
-void ReplicaLocator::run_poller(Server& server, const std::stop_token& stop_token) {
-  pthread_setname_np(pthread_self(), "replica-poll");
-  ControlClient client(server.address, key_);
-  Clock::time_point poll_time{};
-  uint64_t search_count = 0;
-  const auto needs_socket = [&] { return backup_ == &server && backup_sockets_.needs_socket(); };
-  while (!stop_token.stop_requested()) {
-    std::unique_lock lock(mutex_);
-    if (poll_time != Clock::time_point()) {
-      work_added_.wait_for(lock, stop_token, std::min(choose_poll_period(), kStallTimeout),
-                           [&] { return search_count != search_count_ || needs_socket(); });
-    }
-    const bool is_due = std::exchange(search_count, search_count_) != search_count_ ||
-                        Clock::now() - poll_time >= choose_poll_period();
-    if (is_due) poll_time = Clock::now();
-    const bool is_polled = is_due && should_poll(server);
-    lock.unlock();
-    if (is_polled) poll_server(server, client, stop_token);
-    open_backup_socket(server, stop_token);
-  }
+ReplicaLocator::Clock::time_point ReplicaLocator::run_poller(Server& server,
+                                                             const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  const bool is_due = std::exchange(server.search_count, search_count_) != search_count_ ||
+                      Clock::now() - server.poll_time >= choose_poll_period();
+  if (is_due) server.poll_time = Clock::now();
+  const bool is_polled = is_due && should_poll(server);
+  lock.unlock();
+  if (is_polled) poll_server(server, stop_token);
+  open_backup_socket(server, stop_token);
+  lock.lock();
+  return Clock::now() + std::min(choose_poll_period(), kStallTimeout);
 }
 
-void ReplicaLocator::poll_server(Server& server, ControlClient& client,
-                                 const std::stop_token& stop_token) {
+void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_token) {
+  ControlClient& client = server.client;
   Result<ReplicaStatus> status = client.fetch_status({.is_stalled = is_stalled()}, stop_token);
+  if (status || status.error().code == ETIMEDOUT)
+    server.round_trip.record_sample(client.get_latest_wait_time());
   const std::scoped_lock lock(mutex_);
   if (status) {
     if (!identity_.is_known()) identity_ = status->identity;
@@ -171,6 +186,7 @@ void ReplicaLocator::poll_server(Server& server, ControlClient& client,
   for (const std::string& address : client.take_announced_addresses()) add_server(address, false);
   server.status = std::move(status);
   select_roles(server);
+  update_latest_pair();
   if (ring_ && identity_.is_known()) exchange_ring_addresses(server);
   status_received_.notify_all();
 }
@@ -186,7 +202,7 @@ void ReplicaLocator::exchange_ring_addresses(const Server& server) {
   }
 }
 
-void ReplicaLocator::select_roles(const Server& server) {
+void ReplicaLocator::select_roles(Server& server) {
   const ReplicaStatus* status = get_status(server);
   if (status != nullptr && status->role == ReplicaRole::kBackup) {
     if (backup_ == nullptr || server.is_listed) backup_ = &server;
@@ -209,13 +225,22 @@ void ReplicaLocator::select_roles(const Server& server) {
   if (primary_ == &server) primary_term_ = status->record.term;
 }
 
+void ReplicaLocator::update_latest_pair() {
+  if (primary_ == nullptr || backup_ == nullptr || get_status(*primary_) == nullptr ||
+      get_status(*primary_)->backup_log_id != get_status(*backup_)->record.log_id) {
+    return;
+  }
+  for (Server& server : servers_)
+    server.is_in_latest_pair = &server == primary_ || &server == backup_;
+}
+
 void ReplicaLocator::open_backup_socket(const Server& server, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   if (backup_ != &server || !backup_sockets_.needs_socket()) return;
   const uint64_t log_id = get_status(server)->record.log_id;
   lock.unlock();
   if (auto socket = BackupSocket::open_socket(server.numeric_address, key_, log_id, stop_token)) {
-    backup_sockets_.return_socket(std::move(*socket));
+    backup_sockets_.add_socket(std::move(*socket));
   } else {
     record_backup_failure();
   }

@@ -1,16 +1,17 @@
 // Finds the primary and the backup of a replicated member (rules 11 and 19 of docs/replication.md).
 //
-// A thread for each known address polls its status: slowly, in order to learn of new addresses, and
+// A task for each known address polls its status: slowly, in order to learn of new addresses, and
 // fast while calls make no progress or there is no backup. A wrong choice costs only time, because
 // a replica that is no longer the primary cannot get a reply confirmed.
 #pragma once
 
 #include <condition_variable>
 #include <list>
-#include <thread>
 
 #include "pool/remote/replicas/backup_sockets.h"
 #include "pool/remote/replicas/ring_directory.h"
+#include "pool/remote/round_trip_average.h"
+#include "pool/remote/task_scheduler.h"
 
 namespace poolfs {
 
@@ -32,7 +33,7 @@ class ReplicaLocator {
 
   // `ring` may be null.
   ReplicaLocator(const std::vector<std::string>& addresses, const TokenKey& key,
-                 std::shared_ptr<RingDirectory> ring);
+                 std::shared_ptr<RingDirectory> ring, std::shared_ptr<TaskScheduler> scheduler);
   ~ReplicaLocator();
 
   // Waits up to `timeout` for a primary, unless no replica answers. Fails if the addresses belong
@@ -42,6 +43,8 @@ class ReplicaLocator {
   Result<Primary> find_primary();
   // Polls at once, and waits briefly for another primary.
   void search_primary(const std::stop_token& stop_token);
+  // Of the latest pair of a primary and its backup, or of the listed addresses until there is one.
+  std::vector<ServerRoundTrip> list_round_trips();
 
   WaitScope begin_wait();
   void record_progress() { progress_time_.store(Clock::now(), std::memory_order_relaxed); }
@@ -55,33 +58,43 @@ class ReplicaLocator {
 
  private:
   struct Server {
-    std::string address;
-    bool is_listed = false;  // In the URL. Otherwise a replica has announced it.
-    std::optional<Result<ReplicaStatus>> status{};  // Empty until the first poll has ended.
-    std::string numeric_address{};
-    std::jthread poller{};
+    Server(ReplicaLocator& locator, const std::string& server_address, bool is_in_url);
+
+    const std::string address;
+    const bool is_listed;  // In the URL. Otherwise a replica has announced it.
+    bool is_in_latest_pair;
+    std::optional<Result<ReplicaStatus>> status;  // Empty until the first poll has ended.
+    std::string numeric_address;
+    RoundTripAverage round_trip;
+    // Only `poller` uses these three.
+    ControlClient client;
+    Clock::time_point poll_time;
+    uint64_t search_count = 0;
+    TaskScheduler::Task poller;
   };
 
-  void run_poller(Server& server, const std::stop_token& stop_token);
-  void poll_server(Server& server, ControlClient& client, const std::stop_token& stop_token);
+  // Returns the time of its next call.
+  Clock::time_point run_poller(Server& server, const std::stop_token& stop_token);
+  void poll_server(Server& server, const std::stop_token& stop_token);
   void open_backup_socket(const Server& server, const std::stop_token& stop_token);
   bool is_stalled() const;
   // These require `mutex_`.
   void add_server(const std::string& address, bool is_listed);
   bool should_poll(const Server& server) const;
   std::chrono::milliseconds choose_poll_period();
-  void select_roles(const Server& server);
+  void select_roles(Server& server);
+  void update_latest_pair();
   void exchange_ring_addresses(const Server& server);
   tl::unexpected<Error> describe_servers() const;
 
   const TokenKey key_;
   const std::shared_ptr<RingDirectory> ring_;
+  const std::shared_ptr<TaskScheduler> scheduler_;
   std::atomic<uint32_t> wait_count_ = 0;
   std::atomic<Clock::time_point> progress_time_{};
   BackupSocketPool backup_sockets_;
 
   std::mutex mutex_;
-  std::condition_variable_any work_added_;
   std::condition_variable_any status_received_;
   uint64_t search_count_ = 0;
   MemberIdentity identity_;
@@ -89,8 +102,8 @@ class ReplicaLocator {
   const Server* primary_ = nullptr;
   uint32_t primary_term_ = 0;
   std::stop_source obsolete_source_;
-  const Server* backup_ = nullptr;
-  std::stop_source stop_source_;
+  Server* backup_ = nullptr;
+  bool is_stopping_ = false;
   std::list<Server> servers_;
 };
 

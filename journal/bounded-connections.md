@@ -1,0 +1,49 @@
+# A stall opened a connection for each waiting request
+
+## Problem
+
+A request borrowed a socket, and opened one if none was idle. During a 3 s pause of one server, every thread of every host ended up
+waiting, each on a socket of its own, and those then stayed idle for 60 s. With a limit of 50 descriptors for each host, the servers
+could accept nobody, and calls failed long after the pause (`servers/failover_exhausts_server_descriptors`).
+
+A host also had three threads for each replicated member: two status pollers and a probe thread. That is 192 for 64 members.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pipeline all requests on one socket | Not built. One lost packet, one held reply or one 4 MiB transfer would delay every batch of the host, and a killed caller would break all of them (R11 closes whole connections). The backup's answers would need request IDs. It remains the way to save context switches |
+| A semaphore around the sockets | Deadlocks. A striped batch starts requests on several members before it finishes any, so it holds a socket of one member while it waits for another |
+| The same, and a waiter receives the reply of another thread's started request | Correct, but a request would need a state machine with several owners |
+| **Permits of three kinds, and batches that gather while they wait** | Chosen |
+
+There are 8 permits. `start_batch()` never waits for one: without a permit, it leaves the batch to `finish_batch()`. Started requests get
+at most 6, and those and large requests together at most 7. So a thread that waits for another server can never hold the last
+permit of either kind, and a heartbeat never waits behind file data. Small batches that find no permit join the coalescer's next
+request, so the limit costs them at most one round trip, however many they are.
+
+Why 8: a machine with two replicas then has at most about 18 connections for each host, and 1,000 hosts fit 20,000 descriptors.
+Read-ahead had up to 8 MiB in flight for one reader, and now has 7.
+
+Three further sources of sockets had to be closed:
+
+- After an outage, every thread made its own handshake, because `SingleFlight` only delays the others for 1 s. Now two handshakes run at a
+  time. A thread needs none if the server has already closed its broken socket for another member of its group.
+- The first guess for idle sockets was a shorter idle timeout. That closes nothing under light load: a request prefers the socket
+  that last ran on its CPU, so sequential requests keep several sockets young. `SurplusTracker` uses the minimum of the idle count instead.
+- A host kept two spare sockets to each backup. It now opens one only after a request has found none.
+
+A server at its limit closes the connections that were not used during the last 200 ms, except one for each host. For the host that
+is a broken connection like any other. A server without a token needs a second descriptor to identify the peer. It used to
+refuse the peer as a wrong user then, and now retries.
+
+## Threads
+
+All members of a pool share one `TaskScheduler`. Its one worker runs the polls, and a watchdog adds a worker when a task starts 5 ms
+late, because another waits for a silent server. Non-blocking polls on one thread would have needed a second implementation of the
+handshake, and name resolution blocks anyway.
+
+## Measurements
+
+On a loaded machine, with 8 hosts of 96 clients each and a pause of 3 s, the fullest server had 165 descriptors and no call failed.
+Before, it reached its limit of 400, and calls failed after the reconnect timeout.
