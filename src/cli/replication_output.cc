@@ -6,13 +6,40 @@
 namespace poolfs {
 namespace {
 
-nlohmann::ordered_json make_replica_json(const ReplicaReport& replica) {
+// What the other replica of `member` has found about `replica`.
+PartnerState find_reported_state(const MemberReport& member, const ReplicaReport& replica) {
+  for (const auto& [address, status] : member.replicas) {
+    if (!status || status->partner_state == PartnerState::kNormal) continue;
+    // A slow replica may miss the timeout of this report.
+    if (replica.status ? replica.status->process_id == status->partner_process_id
+                       : replica.status.error().code == ETIMEDOUT) {
+      return status->partner_state;
+    }
+  }
+  return PartnerState::kNormal;
+}
+
+void print_speed_warning(const MemberReport& member, const ReplicaReport& replica) {
+  const PartnerState state = find_reported_state(member, replica);
+  if (state == PartnerState::kNormal) return;
+  const char* detail = "delays the calls that need it";
+  if (state == PartnerState::kExcluded) {
+    detail = "is excluded until it answers promptly again";
+  } else if (replica.status && replica.status->is_overloaded != 0) {
+    detail = "is overloaded";
+  }
+  fmt::print("warning: server {} is slow, and {}\n", escape_control_characters(replica.address),
+             detail);
+}
+
+nlohmann::ordered_json make_replica_json(const MemberReport& member, const ReplicaReport& replica) {
   if (!replica.status) {
     return {{"address", replica.address},
             {"role", "unreachable"},
             {"error", describe_error(replica.status.error())}};
   }
   const ReplicaStatus& status = *replica.status;
+  const PartnerState reported_state = find_reported_state(member, replica);
   return {{"address", replica.address},
           {"role", get_role_name(status.role)},
           {"file_state", get_file_state_name(status.record.state)},
@@ -21,7 +48,10 @@ nlohmann::ordered_json make_replica_json(const ReplicaReport& replica) {
           {"failover_count", status.failover_count},
           {"file_size", status.identity.file_size},
           {"synchronized_bytes", status.synchronized_bytes},
-          {"copied_bytes", status.copied_bytes}};
+          {"copied_bytes", status.copied_bytes},
+          {"is_slow", reported_state != PartnerState::kNormal},
+          {"is_excluded", reported_state == PartnerState::kExcluded},
+          {"is_overloaded", status.is_overloaded != 0}};
 }
 
 std::string describe_state(const ReplicaStatus& status) {
@@ -45,7 +75,8 @@ nlohmann::ordered_json make_members_json(std::span<const MemberReport> members) 
   auto result = nlohmann::ordered_json::array();
   for (const MemberReport& member : members) {
     auto replicas = nlohmann::ordered_json::array();
-    std::ranges::transform(member.replicas, std::back_inserter(replicas), make_replica_json);
+    for (const ReplicaReport& replica : member.replicas)
+      replicas.push_back(make_replica_json(member, replica));
     result.push_back({{"index", result.size()},
                       {"copy_count", member.get_copy_count()},
                       {"is_redundant", member.is_redundant()},
@@ -71,6 +102,8 @@ void print_member_table(std::span<const MemberReport> members) {
       "has no primary; start its servers, or see `poolfs promote --help`", "has only one copy",
       "has no arbiter, so it cannot fail over"};
   for (size_t index = 0; index < members.size(); ++index) {
+    for (const ReplicaReport& replica : members[index].replicas)
+      print_speed_warning(members[index], replica);
     if (members[index].is_redundant()) continue;
     const auto has_answered = [](const ReplicaReport& replica) {
       return replica.status.has_value();

@@ -15,6 +15,7 @@ constexpr size_t kMaxEventCount = 64;
 constexpr int kExpiryIntervalMilliseconds = 100;
 // A flood of bad connections must not fill the log or block the thread on it.
 constexpr std::chrono::seconds kWarningInterval{1};
+constexpr std::chrono::milliseconds kMinBacklogDuration{50};
 
 Result<void> watch_descriptor(int epoll, int operation, int descriptor, uint32_t events,
                               void* owner) {
@@ -102,9 +103,13 @@ void EventLoop::add_socket(AcceptedSocket accepted) {
 void EventLoop::run_loop(const std::stop_token& stop_token) {
   const std::stop_callback waker(stop_token, [this] { eventfd_write(wakeup_event_.get(), 1); });
   std::array<epoll_event, kMaxEventCount> events{};
+  Clock::time_point backlog_start_time{};
+  bool has_remaining_events = false;
   while (!stop_token.stop_requested()) {
     const int timeout = pending_connections_.empty() ? -1 : kExpiryIntervalMilliseconds;
     const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout);
+    if (!std::exchange(has_remaining_events, event_count == std::ssize(events)))
+      backlog_start_time = Clock::now();
     bool is_woken = false;
     for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
       if (event.data.ptr == nullptr) {
@@ -116,6 +121,8 @@ void EventLoop::run_loop(const std::stop_token& stop_token) {
     // Only now may a connection close another: `events` pointed to them.
     if (is_woken) handle_wakeup();
     expire_handshakes();
+    if (context_.replica && Clock::now() - backlog_start_time > kMinBacklogDuration)
+      context_.replica->record_backlog();
   }
 }
 

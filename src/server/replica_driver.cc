@@ -7,6 +7,13 @@
 #include "common/thread/interruptible_sleep.h"
 
 namespace poolfs {
+namespace {
+
+// A backlog that follows a stall of the whole process is no sign of an overload.
+constexpr auto kMinStallDuration = 4 * kTickPeriod;
+constexpr std::chrono::seconds kStallRecoveryDuration{1};
+
+}  // namespace
 
 // Surrounds each step of the Replica.
 class ReplicaDriver::Lock {
@@ -92,10 +99,15 @@ void ReplicaDriver::run_timer(const std::stop_token& stop_token) {
   using Clock = std::chrono::steady_clock;
   const auto reported_delay = configuration_.options.timeout_tick_count * kTickPeriod / 2;
   Clock::time_point previous_end = Clock::now();
+  Clock::time_point stall_time{};
   do {
     const Clock::time_point start = Clock::now();
+    if (start - previous_end > kMinStallDuration) stall_time = start;
+    const bool is_overloaded = has_backlog_.exchange(false, std::memory_order_relaxed) &&
+                               start - stall_time > kStallRecoveryDuration;
     std::vector<std::shared_ptr<PeerLink>> finished_links;
     visit_replica([&](Replica& replica) {
+      if (is_overloaded) replica.record_overload();
       replica.handle_tick();
       finished_links = take_finished_links();
     });
@@ -146,6 +158,11 @@ Result<void> ReplicaDriver::get_link_result(const std::string& address) {
 void ReplicaDriver::set_arbiters(std::vector<std::string> addresses) {
   const Lock lock(*this);
   arbiter_addresses_ = std::move(addresses);
+}
+
+void ReplicaDriver::exclude_partner(uint64_t process_id) {
+  const Lock lock(*this);
+  replica_.exclude_partner(process_id);
 }
 
 Result<PrimaryRun*> ReplicaDriver::find_run(uint64_t run_id) {

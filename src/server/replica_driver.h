@@ -53,6 +53,9 @@ class ReplicaDriver : private ReplicaEnvironment {
   // The outcome of the latest request to `address`.
   Result<void> get_link_result(const std::string& address);
   void set_arbiters(std::vector<std::string> addresses);
+  void exclude_partner(uint64_t process_id);
+  // An event loop has had a queue for a long time. Takes no lock.
+  void record_backlog() { has_backlog_.store(true, std::memory_order_relaxed); }
 
   // For the sessions of hosts. Each fails with ECANCELED unless this replica is the primary, and
   // in the run `run_id`.
@@ -115,6 +118,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   std::shared_ptr<DirtyFlag> dirty_flag_;
   const std::unique_ptr<PageSumsFile> page_sums_;
   const std::unique_ptr<TruncationGuard> page_sums_guard_;
+  std::atomic<bool> has_backlog_ = false;
 
   std::mutex mutex_;
   bool are_links_closed_ = false;

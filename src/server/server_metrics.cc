@@ -36,6 +36,10 @@ std::vector<MetricSample> make_replica_samples(const ReplicaStatus& status) {
       {"replica_copied_bytes", "Bytes that the latest catch-up has received", status.copied_bytes},
       {"replica_damaged_pages", "Pages that were found damaged, and are not repaired",
        status.damaged_page_count},
+      {"replica_partner_slow", "1 while the partner of this replica answers late or is excluded",
+       uint64_t{status.partner_state != PartnerState::kNormal}},
+      {"replica_partner_excluded", "1 while this replica serves alone because its partner is slow",
+       uint64_t{status.partner_state == PartnerState::kExcluded}},
   };
   for (uint8_t index = 0; index < static_cast<uint8_t>(ReplicaRole::kUnreplicated); ++index) {
     const ReplicaRole role{index};

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <list>
+#include <set>
 
 #include "pool/ring_placement.h"
 #include "replication_fixture.h"
@@ -115,6 +116,40 @@ TEST_F(RingTest, HostsFollowReplacementsWithNewAddresses) {
   }
   ring_[0]->destroy_machine();
   expect_files(get_url(), workload.finish_workload());
+}
+
+TEST_F(RingTest, HostReportsRoundTripsOnlyOfTheCurrentServers) {
+  start_ring();
+  const TestHost host = join_pool(get_url());
+  const auto has_current_servers = [&] {
+    std::set<std::string> expected_addresses;
+    for (const MemberAddresses& member : REQUIRE(expand_ring(get_addresses())))
+      expected_addresses.insert(member.begin(), member.end());
+    std::set<std::string> addresses;
+    for (const ServerStatus& status : host->get_server_statuses()) {
+      for (const auto& [address, time] : status.round_trips) {
+        if (time.count() > 0 && status.url.find(address) != std::string::npos)
+          addresses.insert(address);
+      }
+    }
+    return addresses == expected_addresses;
+  };
+  EXPECT_TRUE(wait_until(has_current_servers));
+  ring_[1]->destroy_machine();
+  start_replacement(1);
+  EXPECT_TRUE(wait_until(has_current_servers));
+}
+
+TEST_F(RingTest, IdleHostHasFewerThreadsThanThePoolHasMembers) {
+  constexpr size_t kMachineCount = 5;
+  start_ring(kMachineCount);
+  const auto count_threads = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+  };
+  const auto initial_count = count_threads();
+  const auto pool = REQUIRE(open_pool(get_url()));
+  EXPECT_TRUE(
+      wait_until([&] { return std::cmp_less(count_threads() - initial_count, kMachineCount); }));
 }
 
 TEST_F(RingTest, MetadataMachinesFindAnArbiterAfterAllOthersHaveNewAddresses) {

@@ -29,6 +29,15 @@ enum class ReplicaRole : uint8_t {
 // Why a backup asks for the primary's role.
 enum class HandoverReason : uint8_t { kNone, kHostsCutOff, kMove };
 
+// What a replica has found about the speed of its partner.
+enum class PartnerState : uint32_t {
+  kNormal,
+  kSlow,        // Its replies are late.
+  kSuspect,     // Neither an overload nor this replica's network explains that.
+  kExcludable,  // It has stayed suspect.
+  kExcluded,    // This replica serves alone, and begins no join until the partner is fast again.
+};
+
 // Zero while a replica has no file.
 struct MemberIdentity {
   uint64_t pool_id = 0;
@@ -75,6 +84,9 @@ struct ReplicaStatusFields {
   uint64_t damaged_page_count = 0;  // Found, and not repaired yet.
   // Another program has changed or replaced the file since its server stopped. 0 after a role.
   uint64_t is_restored = 0;
+  uint64_t partner_process_id = 0;
+  PartnerState partner_state = PartnerState::kNormal;
+  uint32_t is_overloaded = 0;  // Requests queue in this server, although it runs without stalls.
 
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
   bool can_accept_log() const {

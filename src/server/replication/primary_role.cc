@@ -54,6 +54,7 @@ void Replica::handle_status_as_primary(const std::string& address,
     if (run_->has_two_backups_) return adopt_join_target();
     return close_sent_log(peer.record.log_id, "has withdrawn");
   }
+  if (partner_monitor_.is_excluded(peer.process_id)) return;
   const bool can_join =
       is_sole() ? peer.can_accept_log() : run_->backup_log_ != nullptr && is_replacement(peer);
   // After a forced promotion of this replica, or if the peer's file was accepted and used alone.

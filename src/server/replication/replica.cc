@@ -63,7 +63,10 @@ ReplicaStatus Replica::get_status() const {
                         .is_retired = is_retired_,
                         .expected_checksum = checksum_.get_expected_sum(),
                         .damaged_page_count = checksum_.get_marks().size(),
-                        .is_restored = is_restored_}};
+                        .is_restored = is_restored_,
+                        .partner_process_id = partner_monitor_.get_process_id(),
+                        .partner_state = partner_monitor_.get_state(),
+                        .is_overloaded = tick_count_ < overload_expiry_tick_}};
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
@@ -116,6 +119,7 @@ void Replica::become_sole(std::string_view cause, uint32_t min_term) {
     return environment_.report_event("cannot become primary: " + describe_error(result.error()));
   }
   if (role_ != ReplicaRole::kUnassigned) ++failover_count_;
+  partner_monitor_.record_failover();
   const LogSender* join_log = run_ ? run_->join_log_.get() : nullptr;
   store_record(
       {.state = FileState::kSole,
@@ -141,6 +145,18 @@ void Replica::record_host_contact() {
   tickets_.resume_claims();
 }
 
+// A replica that no host reaches would serve nobody (rule 4).
+void Replica::exclude_partner(uint64_t process_id) {
+  if (partner_monitor_.get_state() != PartnerState::kExcludable ||
+      partner_monitor_.get_process_id() != process_id || !is_paired() || has_join() ||
+      !tickets_.has_valid_ticket() ||
+      tick_count_ - host_contact_tick_ > options_.get_long_timeout()) {
+    return;
+  }
+  if (run_) return close_sent_log(run_->backup_log_->get_log_id(), "is slow");
+  close_received_log("the primary is slow");
+}
+
 void Replica::repair_superblock() {
   if ((run_ || receiver_) && checksum_.restore_mirrored_region()) {
     environment_.report_event("has repaired its damaged superblock");
@@ -153,6 +169,7 @@ void Replica::handle_tick() {
   const bool was_claiming = tickets_.is_claiming();
   const bool should_poll = tick_count_++ % options_.poll_tick_count == 0;
   peers_.handle_tick(record_.partner_id);
+  partner_monitor_.handle_tick(is_paired());
   if (run_) {
     handle_primary_tick();
   } else if (receiver_ && tick_count_ - state_.contact_tick > options_.timeout_tick_count) {
@@ -240,6 +257,7 @@ Result<void> Replica::handle_reply(const std::string& address, const Frame& repl
     return {};
   }
   TRY(tickets_.handle_reply(address, reply));
+  partner_monitor_.record_arbiter_reply();
   if (tickets_.is_claiming() && tickets_.is_empty()) {
     become_sole("it won the ticket");
   } else if (run_ && tickets_.has_lost()) {
@@ -252,6 +270,13 @@ Result<void> Replica::handle_reply(const std::string& address, const Frame& repl
 
 void Replica::handle_status(const std::string& address, const ReplicaStatus& peer) {
   peers_.record_status(address, peer);
+  if (record_.partner_id != 0 && peer.record.replica_id == record_.partner_id) {
+    partner_monitor_.record_partner_status(peer);
+    // Rule 22: otherwise a slow replica could win the ticket, and exclude the healthy one.
+    const bool is_suspect = peer.partner_process_id == options_.process_id &&
+                            peer.partner_state >= PartnerState::kSuspect;
+    tickets_.set_claim_delay(is_suspect ? options_.timeout_tick_count : 0);
+  }
   if (peer.request_id != state_id_ || peer.process_id == options_.process_id || !has_file() ||
       !check_same_member(file_.identity, peer)) {
     return;

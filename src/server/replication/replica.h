@@ -15,6 +15,7 @@
 #pragma once
 
 #include "server/replication/log_receiver.h"
+#include "server/replication/partner_monitor.h"
 #include "server/replication/peer_table.h"
 #include "server/replication/primary_run.h"
 #include "server/replication/ticket_holder.h"
@@ -35,6 +36,11 @@ class Replica {
   // For each request of a host. A primary then does not hand over (rule 17), and no claim is
   // deferred (rule 4).
   void record_host_contact();
+  // Requests queue in this server. Its partner then does not take late replies for a fault.
+  void record_overload() { overload_expiry_tick_ = tick_count_ + 2 * options_.timeout_tick_count; }
+  // Closes the log and claims the ticket, if `process_id` is still the excludable partner (rule
+  // 22).
+  void exclude_partner(uint64_t process_id);
 
   // For a primary that has verified the pages of `operations`. Calls `execute_writes` if they can
   // write, unless the batch is refused. Otherwise they have been executed.
@@ -87,6 +93,7 @@ class Replica {
   // replica.cc: every role.
   bool has_file() const { return record_.state <= FileState::kSole; }
   bool is_sole() const { return run_ && run_->is_sole_; }
+  bool is_paired() const { return role_ == ReplicaRole::kBackup || (run_ && run_->backup_log_); }
   void store_record(const ReplicaRecord& record);
   Result<void> ensure_file_marked();
   void set_role(ReplicaRole role, std::string_view cause);
@@ -143,11 +150,13 @@ class Replica {
   // What the primary or its backup last announced, for the hosts that reach only this replica.
   std::vector<std::string> relayed_addresses_;
   TicketHolder tickets_{options_, environment_};
+  PartnerMonitor partner_monitor_{options_};
 
   ReplicaRole role_ = ReplicaRole::kUnassigned;
   uint64_t state_id_ = environment_.generate_id();
   uint64_t tick_count_ = 0;
   uint64_t host_contact_tick_ = 0;
+  uint64_t overload_expiry_tick_ = 0;
   uint16_t failover_count_ = 0;
   // It has handed over because no host reached it, and none has since. A move then waits (rule 17).
   bool is_cut_off_from_hosts_ = false;

@@ -38,6 +38,7 @@ void TicketHolder::clear_tickets() {
 void TicketHolder::begin_claims() {
   claimant_id_ = environment_.generate_id();
   deferral_tick_count_ = 0;
+  remaining_delay_tick_count_ = claim_delay_tick_count_;
   poll_arbiter();
 }
 
@@ -58,6 +59,7 @@ void TicketHolder::send_request(const std::string& address, const TicketId& tick
 
 void TicketHolder::poll_arbiter() {
   if (is_claiming()) {
+    remaining_delay_tick_count_ -= std::min(remaining_delay_tick_count_, options_.poll_tick_count);
     deferral_tick_count_ -= std::min(deferral_tick_count_, options_.poll_tick_count);
     for (const Ticket& ticket : tickets_) send_request(ticket.arbiter_address, {});
   } else if (!arbiter_address_.empty()) {
@@ -88,6 +90,7 @@ Result<void> TicketHolder::handle_reply(const std::string& address, const Frame&
   }
   if (!is_claiming() || reply.request.claimant_id != claimant_id_) return {};
   if (reply.request.ticket.number == 0) {
+    if (remaining_delay_tick_count_ != 0) return {};
     // A claim follows a fresh reply, so that a machine that cannot receive never wins (rule 4).
     for (const Ticket& ticket : tickets_) {
       if (ticket.arbiter_address == address && deferral_tick_count_ == 0)

@@ -31,6 +31,8 @@ class TicketHolder {
   // After begin_claims(). No claim is sent until resume_claims(), or for the long timeout.
   void defer_claims() { deferral_tick_count_ = options_.get_long_timeout(); }
   void resume_claims();
+  // Each later begin_claims() sends no claim for this long, whether or not a host makes contact.
+  void set_claim_delay(uint32_t tick_count) { claim_delay_tick_count_ = tick_count; }
 
   // Call one of these in each poll period. The second also looks for another arbiter, if needed.
   void poll_arbiter();
@@ -49,6 +51,8 @@ class TicketHolder {
   uint64_t claimant_id_ = 0;
   bool has_lost_ = false;
   uint32_t deferral_tick_count_ = 0;
+  uint32_t claim_delay_tick_count_ = 0;
+  uint32_t remaining_delay_tick_count_ = 0;
 
   std::string arbiter_address_;
   uint64_t arbiter_run_id_ = 0;  // 0 until it has answered.

@@ -157,6 +157,7 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
     options.file_index = static_cast<uint8_t>(placement[replica_index].file_index);
     options.path = get_replica_path(common_options.path, options.file_index);
     options.member_index = member_index;
+    options.pool_url = {members, ring.machines};
     options.own_address = members[member_index][replica_index];
     options.peer_address = members[member_index][1 - replica_index];
     options.server.listen_address = choose_listen_address(options.own_address, is_ring_local);

@@ -8,6 +8,7 @@
 #include "common/thread/interruptible_sleep.h"
 #include "pool/pool_url.h"
 #include "pool/remote/remote_pool.h"
+#include "tools/replicas/exclusion_check.h"
 #include "tools/replicas/replica_storage.h"
 
 namespace poolfs {
@@ -15,6 +16,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kMaintenancePeriod{20};
 constexpr std::chrono::milliseconds kCreationRetryDelay{200};
+constexpr std::chrono::milliseconds kExclusionRetryDelay{500};
 constexpr std::chrono::seconds kWarningPeriod{10};
 constexpr std::chrono::seconds kFirstWarningDelay{3};
 
@@ -106,6 +108,7 @@ Result<void> ReplicaService::maintain_replica() {
   const ReplicaStatus status = replica.get_status();
   const std::vector<Peer> peers = replica.list_responsive_peers();
   report_wait(status, peers);
+  consider_exclusion(status);
   if (status.role != ReplicaRole::kUnassigned) return {};
   report_spare(status, peers);
   for (const Peer& peer : peers) {
@@ -201,6 +204,20 @@ Result<void> ReplicaService::prepare_file(const Peer& peer) {
   if (options_.check_superblock) TRY(options_.check_superblock(*superblock));
   TRY(prepare_replica_file(options_.path, *superblock, file_size));
   return restart_server();
+}
+
+void ReplicaService::consider_exclusion(const ReplicaStatus& status) {
+  if (status.partner_state != PartnerState::kExcludable) return exclusion_obstacle_.clear();
+  if (std::chrono::steady_clock::now() < next_exclusion_time_) return;
+  const Result<void> check =
+      check_exclusion(fetch_member_reports(options_.pool_url, key_, {.is_from_server = true}),
+                      status.partner_process_id);
+  next_exclusion_time_ = std::chrono::steady_clock::now() + kExclusionRetryDelay;
+  if (check) return server_->get_replica()->exclude_partner(status.partner_process_id);
+  if (std::exchange(exclusion_obstacle_, check.error().message) != check.error().message) {
+    spdlog::warn("{}: its partner is slow, but stays in its role, since {}", options_.path.string(),
+                 exclusion_obstacle_);
+  }
 }
 
 void ReplicaService::report_wait(const ReplicaStatus& status, std::span<const Peer> peers) {

@@ -1,6 +1,7 @@
 // One replica on this machine: starts its server, and creates or repairs its file.
 #pragma once
 
+#include "pool/pool_url.h"
 #include "server/memory_server.h"
 #include "tools/replicas/member_follower.h"
 
@@ -16,6 +17,7 @@ struct ReplicaServiceOptions {
   std::vector<std::string> arbiter_addresses{};
   // The servers of this member are arbiters too, also after they were replaced under new names.
   MemberAddresses arbiter_member{};
+  PoolUrl pool_url{};  // A slow partner is excluded only while these members have no other fault.
   std::optional<uint32_t> member_index{};  // If set, the file must be this member.
   uint8_t file_index = kNoFileIndex;
   bool prefers_primary_role = false;
@@ -49,6 +51,7 @@ class ReplicaService {
   Result<void> prepare_file(const Peer& peer);
   Result<void> truncate_file(uint64_t size);
   Result<void> create_member();
+  void consider_exclusion(const ReplicaStatus& status);
   void report_wait(const ReplicaStatus& status, std::span<const Peer> peers);
   void report_spare(const ReplicaStatus& status, std::span<const Peer> peers);
 
@@ -61,6 +64,8 @@ class ReplicaService {
   bool was_peer_absent_ = false;
   bool is_unused_ = false;
   std::string creation_obstacle_;
+  std::chrono::steady_clock::time_point next_exclusion_time_;
+  std::string exclusion_obstacle_;
   uint64_t spare_state_id_ = 0;  // Of report_spare().
   // Of report_wait().
   uint64_t waiting_state_id_ = 0;

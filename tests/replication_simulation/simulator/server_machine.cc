@@ -113,7 +113,12 @@ void ServerMachine::close_received_logs() {
 void ServerMachine::handle_tick() {
   network_.start_timer(node_, process_, kTickPeriod + network_.choose_duration(2ms),
                        [this] { handle_tick(); });
-  process_->get_driver().run_step(&Replica::handle_tick);
+  process_->get_driver().run_step([this](Replica& replica) {
+    if (is_overloaded_) replica.record_overload();
+    replica.handle_tick();
+    // The pool has no other member whose state could prevent this.
+    replica.exclude_partner(replica.get_status().partner_process_id);
+  });
   if (file_.empty() || is_file_damaged_) maintain_file();
 }
 

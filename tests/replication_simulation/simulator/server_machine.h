@@ -60,6 +60,9 @@ class ServerMachine {
   // Like `poolfs fsck`, for a running replica.
   Result<ScrubReply> scrub_file(ScrubMode mode);
 
+  // As if requests queued in the server.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+
   // A control connection skips the handshake, and has the ID `control_id`. 0 selects a host
   // session.
   std::shared_ptr<Socket> accept_connection(const Node& client, uint64_t control_id = 0);
@@ -86,6 +89,7 @@ class ServerMachine {
   FileContent file_;
   std::vector<uint64_t> sums_file_;
   bool is_file_damaged_ = false;
+  bool is_overloaded_ = false;
   const Word local_word_;               // The content of the file's dirty flag and trailer.
   Duration remaining_allocation_time_;  // Of the first file of a machine with a new address.
   uint64_t step_count_ = 0;
