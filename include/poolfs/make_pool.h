@@ -45,6 +45,11 @@ struct MakePoolOptions {
   bool has_checksums = true;
   // Stores these options in the pool, so that `poolfs serve` refuses to start with other values.
   bool should_record_options = false;
+  // Above 1, everything is divided into this many partitions, each for a memory server. `size` is
+  // their total. make_pool() then creates one file for each: `path`, and `path` plus 1, 2 and so
+  // on.
+  uint32_t partition_count = 1;
+  bool places_inodes_at_random = false;  // For tests: most operations need several partitions.
 };
 
 // Creates a pool file, or formats a DAX device. A file appears at `path` complete or not at all,

@@ -25,6 +25,25 @@ Result<void> declare_all_hosts_dead(ReconnectingConnection& connection) {
   return {};
 }
 
+// The same for the records and copies in one partition. A word that is not clean may belong to a
+// transaction with other partitions, which cannot be helped here, and which keeps the word's value.
+Result<void> declare_partition_hosts_dead(const MappedPool& member, const Layout& layout,
+                                          PartitionIndex partition) {
+  const PoolMemory& memory = member.get_memory();
+  for (uint32_t index = 0; index < layout.get_geometry().max_hosts; ++index) {
+    const PoolOffset address =
+        get_member_offset(layout, layout.get_host_word(HostIndex{index}, partition));
+    const Word word = TRY(memory.load_word(address));
+    if (HostRecord::decode(word.value).state == HostState::kFree) continue;
+    const TransactionId transaction_id =
+        make_transaction_id(kNoWorker, get_system_environment().generate_random());
+    TRY(memory.swap_word(address, word,
+                         make_word(HostRecord{.state = HostState::kDead}.encode(), transaction_id,
+                                   WordState::kClean)));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> check_clean_shutdown(const std::shared_ptr<Pool>& pool) {
@@ -59,7 +78,12 @@ Result<void> accept_pool(const std::shared_ptr<Pool>& pool) {
   // The flag is cleared last, so that an interrupted call leaves the pool refused.
   TRY(clear_batch_history(mapped_pool->get_memory()));
   if (label) TRY(clear_high_water_marks(mapped_pool->get_memory()));
-  if (!label || label->member_index == 0) TRY(declare_all_hosts_dead(connection));
+  if (label && label->geometry.is_partitioned()) {
+    TRY(declare_partition_hosts_dead(*mapped_pool, pool_context->layout,
+                                     PartitionIndex{label->member_index}));
+  } else if (!label || label->member_index == 0) {
+    TRY(declare_all_hosts_dead(connection));
+  }
   record_acceptance(mapped_pool->get_memory(), /*is_torn=*/!check_dirty_flag(*mapped_pool));
   TRY(set_replication_feature(*mapped_pool, false));
   return reset_dirty_flag(*mapped_pool,

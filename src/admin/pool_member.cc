@@ -1,6 +1,5 @@
 #include "admin/pool_member.h"
 
-#include "admin/mkfs/new_pool_file.h"
 #include "format/level_word.h"
 #include "poolfs/make_pool.h"
 
@@ -14,7 +13,7 @@ constexpr uint64_t kReplicaFeatures = kReplicationFeature | kPageSumsFeature;
 
 std::optional<MemberLabel> read_member_label(Pool& pool) {
   const Result<Superblock> superblock = fetch_unchecked_superblock(pool);
-  if (!superblock || !superblock->is_striped() || pool.get_member_count() != 1 ||
+  if (!superblock || !superblock->is_member() || pool.get_member_count() != 1 ||
       !decode_superblock(pool, *superblock)) {
     return std::nullopt;
   }
@@ -27,12 +26,22 @@ Result<std::unique_ptr<PoolContext>> attach_member(std::shared_ptr<Pool> member,
   return std::make_unique<PoolContext>(std::move(member), layout, environment, true);
 }
 
+PoolOffset get_member_offset(const Layout& layout, PoolOffset offset) {
+  if (!layout.is_partitioned()) return offset;
+  return layout.get_partition_map().locate_offset(offset).value_or(PartitionPiece{}).region.offset;
+}
+
+std::filesystem::path get_member_path(const std::filesystem::path& path, uint32_t member_index) {
+  return member_index == 0 ? path.string() : path.string() + std::to_string(member_index);
+}
+
 Result<void> check_stored_level(const MappedPool& member) {
   Superblock superblock;
   member.get_memory().try_read({}, get_writable_bytes(superblock));
   const Result<Layout> layout = decode_superblock(member, superblock);
   if (!layout || superblock.label.member_index != 0) return {};
-  const Word word = TRY(member.get_memory().load_word(LevelWord::get_address(*layout)));
+  const Word word = TRY(
+      member.get_memory().load_word(get_member_offset(*layout, LevelWord::get_address(*layout))));
   return LevelWord::decode(word.value).check_support(member.get_location(), get_highest_level());
 }
 
@@ -53,9 +62,35 @@ Result<void> set_replication_feature(const MappedPool& member, bool is_replicate
   return make_system_error(member.get_location());
 }
 
+Result<std::shared_ptr<MappedPool>> initialize_member(const NewPoolFile& file,
+                                                      Superblock superblock,
+                                                      uint32_t member_index) {
+  superblock.features &= ~(kReplicaFeatures | kCheckedReplicaFeature);
+  superblock = make_member_superblock(superblock, member_index);
+  auto member = TRY(file.allocate_pool(superblock.get_file_size()));
+  auto batch = make_trailer_stores(member->get_size(), superblock.label.get_trailer(),
+                                   get_system_environment().generate_random());
+  batch.push_back(PoolOperation::make_write(PoolOffset{0}, get_bytes(superblock)));
+  TRY(member->get_memory().execute(batch));
+  return member;
+}
+
+Result<void> make_empty_member(const std::filesystem::path& path, const Superblock& superblock,
+                               uint32_t member_index, bool should_overwrite) {
+  const NewPoolFile file = TRY(NewPoolFile::create(TRY(resolve_pool_path(path)), should_overwrite));
+  TRY(initialize_member(file, superblock, member_index));
+  return file.publish_file();
+}
+
 Result<void> make_pool_member(const std::filesystem::path& path, Pool& other_member,
                               uint32_t member_index, bool should_overwrite) {
-  Superblock superblock = TRY(fetch_unchecked_superblock(other_member));
+  const Superblock superblock = TRY(fetch_unchecked_superblock(other_member));
+  if (superblock.is_partitioned()) {
+    return make_error(EINVAL,
+                      "{}: the pool is partitioned, and mkfs has created the file of each "
+                      "member; copy that one to its machine",
+                      other_member.get_location());
+  }
   if (superblock.needs_upgrade() || !superblock.is_striped()) {
     return make_error(EINVAL, "{}: the pool is not striped; create member 0 with mkfs --servers",
                       other_member.get_location());
@@ -66,16 +101,7 @@ Result<void> make_pool_member(const std::filesystem::path& path, Pool& other_mem
     return make_error(EINVAL, "{}: the pool has {} members, so --member is 1 to {}, not {}",
                       other_member.get_location(), member_count, member_count - 1, member_index);
   }
-  superblock.features &= ~(kReplicaFeatures | kCheckedReplicaFeature);
-  superblock = make_member_superblock(superblock, member_index);
-  const std::filesystem::path target = TRY(resolve_pool_path(path));
-  const NewPoolFile file = TRY(NewPoolFile::create(target, should_overwrite));
-  const auto member = TRY(file.allocate_pool(superblock.get_file_size()));
-  auto batch = make_trailer_stores(member->get_size(), superblock.label.get_trailer(),
-                                   get_system_environment().generate_random());
-  batch.push_back(PoolOperation::make_write(PoolOffset{0}, get_bytes(superblock)));
-  TRY(member->get_memory().execute(batch));
-  return file.publish_file();
+  return make_empty_member(path, superblock, member_index, should_overwrite);
 }
 
 }  // namespace poolfs

@@ -1,6 +1,7 @@
-// One member of a striped pool, without the others.
+// One member of a striped or partitioned pool, without the others.
 #pragma once
 
+#include "admin/mkfs/new_pool_file.h"
 #include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
@@ -8,11 +9,26 @@ namespace poolfs {
 // Returns nothing unless `pool` is a single member with a valid superblock.
 std::optional<MemberLabel> read_member_label(Pool& pool);
 
-// Like attach_pool(). The layout is valid only for member 0, and there only outside the data heap.
+// Like attach_pool(). The layout is valid only for member 0 of a striped pool, and there only
+// outside the data heap.
 Result<std::unique_ptr<PoolContext>> attach_member(std::shared_ptr<Pool> member,
                                                    Environment& environment);
 
-class MappedPool;
+// Returns where a member has the byte at `offset` of the pool. In a striped pool, that must be
+// outside the data heap.
+PoolOffset get_member_offset(const Layout& layout, PoolOffset offset);
+
+// Of the files that mkfs creates for a partitioned pool: `path`, and then `path` plus the index.
+std::filesystem::path get_member_path(const std::filesystem::path& path, uint32_t member_index);
+
+// Allocates `file` as member `member_index` of the pool of `superblock`, with nothing but its
+// header and its trailer.
+Result<std::shared_ptr<MappedPool>> initialize_member(const NewPoolFile& file,
+                                                      Superblock superblock, uint32_t member_index);
+// Calls initialize_member() for a new file at `path`.
+Result<void> make_empty_member(const std::filesystem::path& path, const Superblock& superblock,
+                               uint32_t member_index, bool should_overwrite);
+
 // Fails with EPROTONOSUPPORT if `member` has the pool's level word, and this program lacks the
 // active level. Ignores every other defect of the file.
 Result<void> check_stored_level(const MappedPool& member);

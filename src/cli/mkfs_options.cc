@@ -72,6 +72,23 @@ void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
                   "Size of the pool file, such as 8G; a DAX device has its own");
   add_count_option(command, "--servers", options.server_count, {1, kMaxMemberCount},
                    "Stripe the file data over N memory servers; --size is then their total");
+  const auto store_partition_count = [&options](const std::string& text) {
+    options.partition_count =
+        text == "auto" ? 0 : parse_count_argument("--partitions", text, {2, kMaxPartitionCount});
+  };
+  CLI::Option* partitions =
+      command
+          .add_option_function<std::string>(
+              "--partitions", store_partition_count,
+              "Divide everything into N partitions; --size is their total. With `serve "
+              "--machines`, `auto` selects twice the machines, up to 64")
+          ->type_name("N")
+          ->group("");
+  command
+      .add_flag("--random-placement", options.places_inodes_at_random,
+                "For tests: place each inode in a random partition")
+      ->needs(partitions)
+      ->group("");
   CLI::Option* base =
       command
           .add_option_function<std::string>(
@@ -105,6 +122,8 @@ void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
 }
 
 Result<void> run_mkfs(const std::filesystem::path& path, MakePoolOptions options) {
+  if (options.partition_count == 0)
+    return make_error(EINVAL, "--partitions auto needs `poolfs serve --machines`; give a number");
   ProgressLine line;
   std::optional<MakePoolProgress::Phase> phase;
   options.report_progress = [&](const MakePoolProgress& progress) {

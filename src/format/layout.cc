@@ -151,6 +151,7 @@ void Layout::append_partitioned_regions() {
   heartbeats_ = append_region(host_count * kWordSize);
   descriptors_ = append_region(worker_count * kMaxTransactionWords * kDescriptorEntrySize);
   global_words_ = append_region(kPartitionGlobalWordCount * kWordSize);
+  map.verified_run_word = PoolOffset{map.member_size - kWordSize};  // The last global word.
   host_words_ = append_region(host_count * kWordSize * 2);
   worker_words_ = append_region(worker_count * words_per_worker_ * kWordSize);
   usage_lines_ = append_region(uint64_t{kUsageLineCount} * kUnitSizes[Heap::kLine]);

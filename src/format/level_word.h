@@ -9,6 +9,8 @@ namespace poolfs {
 // {signature: 32, proposed level: 16, active level: 16}. Without the signature, both levels are 0.
 struct LevelWord {
   static constexpr uint64_t kSignature = 0x6c76'656c;
+  // The whole value, until the first machine has formatted a partitioned pool through its servers.
+  static constexpr uint64_t kUnformattedValue = 0x7461'6d72'6f66'6e75;
 
   uint16_t active_level = 0;
   uint16_t proposed_level = 0;  // Not 0 while an activation checks the hosts.

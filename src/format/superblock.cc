@@ -10,10 +10,43 @@
 namespace poolfs {
 namespace {
 
+// Reads without a PoolContext, which needs the layout that the superblock defines.
+class SuperblockReader final : public PoolReader {
+ public:
+  explicit SuperblockReader(Pool& pool) : pool_connection_(pool.create_connection(0)) {}
+
+  Result<void> read_bytes(PoolOffset offset, std::span<std::byte> output) override {
+    auto read = PoolOperation::make_read(offset, output);
+    while (true) {
+      auto result = pool_connection_->execute({&read, 1}, {});
+      if (result) return {};
+      if (result.error().code != ECONNRESET) return tl::make_unexpected(result.error());
+      TRY(pool_connection_->reconnect_partitions(PartitionSet::make(PartitionIndex{0}), {}));
+    }
+  }
+
+ private:
+  std::unique_ptr<PoolConnection> pool_connection_;
+};
+
+// A member's file ends with a page for its trailer.
+StripeGeometry make_partition_label(const Layout& layout) {
+  return {.pool_id = layout.get_geometry().hash_seed,
+          .region = {.size = layout.get_partition_map().member_size + kMemberHeaderSize},
+          .member_count = static_cast<uint16_t>(layout.get_partition_count())};
+}
+
 Result<void> check_label(const Superblock& superblock, const Layout& layout) {
   const MemberLabel& label = superblock.label;
-  if (!superblock.is_striped() ||
-      (label.is_valid() && label.geometry.region == layout.get_data_heap())) {
+  if (superblock.is_partitioned()) {
+    if (!superblock.is_striped() && label.is_valid() &&
+        label.geometry == make_partition_label(layout))
+      return {};
+    return make_error(EINVAL, "member {} of {} does not fit the {} partitions", label.member_index,
+                      label.geometry.member_count, layout.get_partition_count());
+  }
+  if (!superblock.is_striped() || (label.is_valid() && !label.geometry.is_partitioned() &&
+                                   label.geometry.region == layout.get_data_heap())) {
     return {};
   }
   return make_error(EINVAL, "member {} of {} with stripes of {} bytes does not fit the data heap",
@@ -23,6 +56,13 @@ Result<void> check_label(const Superblock& superblock, const Layout& layout) {
 Result<void> check_active_level(const Pool& pool, PoolReader& reader, const Layout& layout) {
   uint64_t value = 0;
   TRY(reader.read_bytes(LevelWord::get_address(layout), get_writable_bytes(value)));
+  if (layout.is_partitioned() && value == LevelWord::kUnformattedValue) {
+    return make_error(
+        EAGAIN,
+        "{}: the pool is not formatted yet; `poolfs serve --size` on the first machine "
+        "does that once all machines run",
+        pool.get_location());
+  }
   return LevelWord::decode(value).check_support(pool.get_location(), get_highest_level());
 }
 
@@ -68,6 +108,8 @@ Result<Superblock> plan_superblock(uint64_t pool_size, const FormatOptions& opti
   if (options.has_checksums) superblock.features |= kChecksumFeature;
   if (options.partition_count > 1) superblock.features |= kPartitionFeature;
   superblock.partitions = partitions;
+  if (superblock.is_partitioned())
+    superblock.label.geometry = make_partition_label(TRY(superblock.compute_layout()));
   if (options.member_count == 1) return make_member_superblock(superblock, 0);
   const bool has_metadata_member = options.member_count >= options.min_count_for_metadata_member;
   superblock.features |= kStripingFeature | (has_metadata_member ? kMetadataMemberFeature : 0);
@@ -149,7 +191,7 @@ Result<Layout> read_superblock(const Pool& pool, PoolReader& reader) {
                       "again",
                       location, kFormatVersion);
   }
-  if (layout && superblock.is_striped() && pool.get_member_count() == 1) {
+  if (layout && superblock.is_member() && pool.get_member_count() == 1) {
     return make_error(EINVAL,
                       "{}: is only member {} of a pool on {} servers; list them all, as in "
                       "tcp://HOST0:PORT,HOST1:PORT",
@@ -158,6 +200,16 @@ Result<Layout> read_superblock(const Pool& pool, PoolReader& reader) {
   }
   if (layout) TRY(check_active_level(pool, reader, *layout));
   return layout;
+}
+
+Result<Superblock> fetch_unchecked_superblock(Pool& pool) {
+  SuperblockReader reader(pool);
+  return read_unchecked_superblock(pool, reader);
+}
+
+Result<Layout> fetch_layout(Pool& pool) {
+  SuperblockReader reader(pool);
+  return read_superblock(pool, reader);
 }
 
 }  // namespace poolfs

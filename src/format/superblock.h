@@ -56,7 +56,7 @@ struct Superblock {
   std::array<std::byte, 112> version1_fields{};
   Geometry geometry;
   uint64_t features = 0;                     // A program must implement each bit that is set.
-  MemberLabel label{};                       // Zero without kStripingFeature.
+  MemberLabel label{};                       // Zero unless is_member().
   std::array<char, 168> creation_options{};  // See admin/mkfs/creation_options.h.
   PartitionGeometry partitions{};            // Zero without kPartitionFeature.
   std::array<uint64_t, 6> reserved{};        // For the parameters of features.
@@ -65,10 +65,11 @@ struct Superblock {
 
   bool is_striped() const { return (features & kStripingFeature) != 0; }
   bool is_partitioned() const { return (features & kPartitionFeature) != 0; }
+  bool is_member() const { return is_striped() || is_partitioned(); }
   bool is_replicated() const { return (features & kReplicationFeature) != 0; }
   // The size of the file that starts with this superblock: the pool, or one member of it.
   uint64_t get_file_size() const {
-    return is_striped() ? label.geometry.get_member_size(label.member_index) : geometry.pool_size;
+    return is_member() ? label.geometry.get_member_size(label.member_index) : geometry.pool_size;
   }
   Result<Layout> compute_layout() const {
     return Layout::compute(geometry, {is_striped(), (features & kChecksumFeature) != 0,
@@ -98,10 +99,14 @@ Superblock make_member_superblock(Superblock superblock, uint32_t member_index);
 // Refuses a foreign or newer pool, and checks nothing else.
 Result<Superblock> read_unchecked_superblock(const Pool& pool, PoolReader& reader);
 // Refuses a corrupt or truncated pool, and unknown features. Ignores `upgrade_state`.
-// `pool` may be one member of a striped pool.
+// `pool` may be one member of a striped or partitioned pool.
 Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock);
 // Both of the above. Also refuses a pool that needs an upgrade, and a single member. Each error
 // names its cause.
 Result<Layout> read_superblock(const Pool& pool, PoolReader& reader);
+
+// These call read_unchecked_superblock() and read_superblock() on a connection of their own.
+Result<Superblock> fetch_unchecked_superblock(Pool& pool);
+Result<Layout> fetch_layout(Pool& pool);
 
 }  // namespace poolfs

@@ -20,5 +20,10 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& su
                          bool is_zero_filled,
                          const std::function<Result<void>(Region)>& write_image,
                          Environment& environment = get_system_environment());
+// The same for a partitioned pool whose members have their headers, and whose level word has
+// LevelWord::kUnformattedValue. That word changes last.
+Result<void> format_members(const std::shared_ptr<Pool>& pool, const Layout& layout,
+                            bool is_zero_filled,
+                            const std::function<Result<void>(Region)>& write_image);
 
 }  // namespace poolfs

@@ -12,9 +12,14 @@
 #include "admin/mkfs/invalidate_pool.h"
 #include "admin/mkfs/make_pool_in_place.h"
 #include "admin/mkfs/new_pool_file.h"
+#include "admin/mkfs/served_pool.h"
+#include "admin/pool_member.h"
 #include "common/units.h"
+#include "format/level_word.h"
 #include "image/image_writer.h"
 #include "image/source_directory.h"
+#include "pool/partitioned/partitioned_pool.h"
+#include "pool/striped/striped_member.h"
 
 namespace poolfs {
 namespace {
@@ -68,15 +73,22 @@ Result<ImagePlan> plan_base_image(const MakePoolOptions& options) {
 }
 
 Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, const ImagePlan& plan) {
+  if (options.partition_count != 1 && options.server_count != 1)
+    return make_error(EINVAL, "a pool cannot have both --servers and --partitions");
+  const auto divide_count = [&](uint64_t count) {
+    return divide_up(count, std::max(options.partition_count, 1U));
+  };
   const FormatOptions format_options{.image_size = plan.get_size(),
                                      .max_entries = options.max_entries,
                                      .max_hosts = options.max_hosts,
                                      .lease = options.lease,
                                      .member_count = options.server_count,
                                      .has_checksums = options.has_checksums,
-                                     .record_count = options.record_count,
-                                     .word_line_count = options.word_line_count,
-                                     .listing_page_count = options.listing_page_count};
+                                     .partition_count = options.partition_count,
+                                     .record_count = divide_count(options.record_count),
+                                     .word_line_count = divide_count(options.word_line_count),
+                                     .listing_page_count = divide_count(options.listing_page_count),
+                                     .places_inodes_at_random = options.places_inodes_at_random};
   Superblock superblock =
       TRY(plan_superblock(size, format_options, get_system_environment().generate_random()));
   if (plan.has_traversed_directory()) superblock.features |= kTraversedDirectoryFeature;
@@ -85,15 +97,19 @@ Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, cons
   return superblock;
 }
 
+Result<void> copy_base_image(Pool& pool, const MakePoolOptions& options, const ImagePlan& plan,
+                             Region region) {
+  PhaseProgress progress(options, Phase::kCopying, plan.get_size());
+  return write_image(
+      plan, pool, region,
+      {.thread_count = get_thread_count(),
+       .report_progress = [&](uint64_t byte_count) { progress.add_completed(byte_count); }});
+}
+
 Result<void> write_pool(const std::shared_ptr<Pool>& pool, const MakePoolOptions& options,
                         const ImagePlan& plan, const Superblock& superblock, bool is_zero_filled) {
-  PhaseProgress progress(options, Phase::kCopying, plan.get_size());
-  return format_pool(pool, superblock, is_zero_filled, [&](Region region) {
-    return write_image(
-        plan, *pool, region,
-        {.thread_count = get_thread_count(),
-         .report_progress = [&](uint64_t byte_count) { progress.add_completed(byte_count); }});
-  });
+  return format_pool(pool, superblock, is_zero_filled,
+                     [&](Region region) { return copy_base_image(*pool, options, plan, region); });
 }
 
 Result<bool> is_zero_filled(const MappedPool& pool) {
@@ -108,21 +124,75 @@ Result<bool> is_zero_filled(const MappedPool& pool) {
   return true;
 }
 
-Result<void> make_pool_file(const std::filesystem::path& path, const MakePoolOptions& options) {
-  const std::filesystem::path target = TRY(resolve_pool_path(path));
+Result<void> make_pool_files(const std::filesystem::path& path, const MakePoolOptions& options) {
+  TRY(resolve_pool_path(path));
   if (options.size == 0) return make_error(EINVAL, "{}: a pool file needs --size", path.native());
-  const NewPoolFile file = TRY(NewPoolFile::create(target, options.should_overwrite));
+  std::vector<NewPoolFile> files;
+  for (uint32_t index = 0; index < std::clamp(options.partition_count, 1U, kMaxPartitionCount);
+       ++index) {
+    files.push_back(TRY(NewPoolFile::create(TRY(resolve_pool_path(get_member_path(path, index))),
+                                            options.should_overwrite)));
+  }
   const ImagePlan plan = TRY(plan_base_image(options));
   const Superblock superblock = TRY(plan_pool(options.size, options, plan));
 
-  PhaseProgress progress(options, Phase::kAllocating, superblock.get_file_size());
-  const auto pool = TRY(file.allocate_pool(superblock.get_file_size()));
-  progress.add_completed(superblock.get_file_size());
-  TRY(write_pool(pool, options, plan, superblock, true));
-  return file.publish_file();
+  PhaseProgress progress(options, Phase::kAllocating, superblock.get_file_size() * files.size());
+  std::vector<std::shared_ptr<Pool>> members;
+  for (const NewPoolFile& file : files) {
+    members.push_back(TRY(superblock.is_partitioned()
+                              ? initialize_member(file, superblock, members.size())
+                              : file.allocate_pool(superblock.get_file_size())));
+    progress.add_completed(superblock.get_file_size());
+  }
+  const PartitionMap map = TRY(superblock.compute_layout()).get_partition_map();
+  TRY(write_pool(
+      superblock.is_partitioned() ? make_partitioned_pool(path, map, members) : members[0], options,
+      plan, superblock, true));
+  for (; !files.empty(); files.pop_back()) TRY(files.back().publish_file());
+  return {};
 }
 
 }  // namespace
+
+Result<void> make_unformatted_member(const std::filesystem::path& path,
+                                     const MakePoolOptions& options) {
+  const NewPoolFile file = TRY(NewPoolFile::create(TRY(resolve_pool_path(path)), false));
+  const Superblock superblock =
+      TRY(plan_pool(options.size, options, TRY(plan_base_image(options))));
+  const Layout layout = TRY(superblock.compute_layout());
+  const auto member = TRY(initialize_member(file, superblock, 0));
+  TRY(member->get_memory().swap_word(get_member_offset(layout, LevelWord::get_address(layout)), {},
+                                     {.value = LevelWord::kUnformattedValue}));
+  return file.publish_file();
+}
+
+Result<bool> is_pool_unformatted(Pool& first_member) {
+  const Layout layout =
+      TRY(decode_superblock(first_member, TRY(fetch_unchecked_superblock(first_member))));
+  MemberConnection connection(first_member, 0);
+  Word word;
+  TRY(connection.ensure_connected({}));
+  TRY(connection.load_words(get_member_offset(layout, LevelWord::get_address(layout)), {&word, 1},
+                            {}));
+  return layout.is_partitioned() && word.value == LevelWord::kUnformattedValue;
+}
+
+Result<void> format_served_pool(const std::shared_ptr<Pool>& pool, const MakePoolOptions& options,
+                                bool is_zero_filled) {
+  const Superblock superblock = TRY(fetch_unchecked_superblock(*pool));
+  const ImagePlan plan = TRY(plan_base_image(options));
+  if (plan.get_size() != superblock.geometry.image_size ||
+      plan.has_traversed_directory() != ((superblock.features & kTraversedDirectoryFeature) != 0)) {
+    return make_error(
+        EINVAL,
+        "the base image has {} bytes, but the pool was planned for another one of {}; "
+        "restore --base, or stop all servers and remove their files",
+        plan.get_size(), superblock.geometry.image_size);
+  }
+  return format_members(pool, TRY(superblock.compute_layout()), is_zero_filled, [&](Region region) {
+    return copy_base_image(*pool, options, plan, region);
+  });
+}
 
 Result<void> make_pool_in_place(const std::shared_ptr<MappedPool>& pool,
                                 const MakePoolOptions& options) {
@@ -145,10 +215,10 @@ Result<void> make_pool_in_place(const std::shared_ptr<MappedPool>& pool,
 
 Result<void> make_pool(const std::filesystem::path& path, const MakePoolOptions& options) {
   std::error_code error;
-  if (options.server_count == 1 && is_character_file(path, error)) {
+  if (options.server_count == 1 && options.partition_count == 1 && is_character_file(path, error)) {
     return make_pool_in_place(TRY(MappedPool::open_path(path)), options);
   }
-  return make_pool_file(path, options);
+  return make_pool_files(path, options);
 }
 
 }  // namespace poolfs

@@ -49,7 +49,8 @@ Result<ServerCounts> initialize_pool(const UpArguments& arguments, const Cluster
                           [](const CLI::Option* option) { return option->count() > 0; });
   const uint32_t default_replica_count = has_second_copy && !should_create ? 2 : 1;
   const ServerCounts counts{
-      should_create ? arguments.pool.server_count : read_member_count(cluster),
+      should_create ? std::max(arguments.pool.server_count, arguments.pool.partition_count)
+                    : read_member_count(cluster),
       arguments.replica_count != 0 ? arguments.replica_count : default_replica_count};
   if (const uint32_t count = counts.member_count * counts.replica_count;
       count > 1 && arguments.transport == "mmap") {
@@ -61,7 +62,7 @@ Result<ServerCounts> initialize_pool(const UpArguments& arguments, const Cluster
   TRY(run_mkfs(path, arguments.pool));
   for (uint32_t index = 0; index < counts.member_count; ++index) {
     if (arguments.pool.should_overwrite) std::filesystem::remove(cluster.get_pool_path(index, 1));
-    if (index == 0) continue;
+    if (index == 0 || arguments.pool.partition_count > 1) continue;
     TRY(make_pool_member(cluster.get_pool_path(index), *TRY(open_pool(path)), index,
                          arguments.pool.should_overwrite));
   }

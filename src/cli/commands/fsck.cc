@@ -1,7 +1,7 @@
 #include "admin/pool_member.h"
 #include "cli/command.h"
 #include "cli/report_output.h"
-#include "pool/open_pool.h"
+#include "format/open_pool.h"
 #include "poolfs/admin.h"
 #include "tools/replicas/replica_scrub.h"
 #include "txn/connection/reconnecting_connection.h"
@@ -100,7 +100,7 @@ Result<int> accept_member(const FsckArguments& arguments, const std::shared_ptr<
   const std::string& location = arguments.pool.location;
   if (!arguments.is_forced) {
     return make_error(EINVAL,
-                      "{}: a member of a striped pool cannot be checked alone; accept the file of "
+                      "{}: a member of a pool cannot be checked alone; accept the file of "
                       "every member with --force, serve them, and then check the pool by its URL",
                       location);
   }

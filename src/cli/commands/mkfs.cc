@@ -18,6 +18,15 @@ struct MkfsArguments {
 
 void describe_member(const std::string& path, const Superblock& superblock) {
   const auto& [geometry, member_index, reserved] = superblock.label;
+  if (superblock.is_partitioned()) {
+    return fmt::print(
+        "{0} to {0}{1}: {2} partitions of {3}, each with {4} for data, up to {5} hosts\n"
+        "Serve each file on its machine, and list the servers in this order in the pool's URL.\n",
+        path, geometry.member_count - 1, geometry.member_count,
+        format_size(superblock.get_file_size()),
+        format_size(superblock.partitions.data_block_count * kBlockSize),
+        superblock.geometry.max_hosts);
+  }
   fmt::print("{}: member {} of {}, with {} of a {} pool that has {} for data\n", path, member_index,
              geometry.member_count, format_size(superblock.get_file_size()),
              format_size(superblock.geometry.pool_size), format_size(geometry.region.size));
@@ -38,7 +47,7 @@ Result<int> make_and_describe_pool(const MkfsArguments& arguments) {
   }
   const auto pool = TRY(open_pool(arguments.path));
   if (const Superblock superblock = TRY(fetch_unchecked_superblock(*pool));
-      superblock.is_striped()) {
+      superblock.is_member()) {
     describe_member(arguments.path, superblock);
     return kExitSuccess;
   }

@@ -9,9 +9,9 @@
 #include "common/net/socket_address.h"
 #include "common/os/environment.h"
 #include "common/units.h"
+#include "format/open_pool.h"
 #include "format/superblock.h"
 #include "metrics/space_resources.h"
-#include "pool/open_pool.h"
 #include "poolfs/admin.h"
 #include "txn/connection/reconnecting_connection.h"
 

@@ -30,7 +30,8 @@ struct PartitionMap {
 
   uint32_t partition_count = 0;
   uint32_t region_count = 0;
-  uint64_t member_size = 0;  // Up to the last data block that exists.
+  uint64_t member_size = 0;        // Up to the last data block that exists.
+  PoolOffset verified_run_word{};  // In each member. See pool/partitioned/run_verifier.h.
   std::array<PartitionedRegion, kMaxRegionCount> regions{};  // In ascending order.
 
   bool operator==(const PartitionMap&) const = default;

@@ -67,11 +67,18 @@ void PartitionedBatch::add_dependent_operation(PoolOperation& operation, size_t 
   add_operation(*piece, operation, batch_index).input = &dependencies_.emplace_back(dependency);
 }
 
+void PartitionedBatch::insert_prefix(PartitionIndex partition,
+                                     std::span<const PoolOperation> prefix) {
+  std::vector<PoolOperation>& operations = parts_[to_integer(partition)].operations;
+  operations.insert(operations.begin(), prefix.begin(), prefix.end());
+}
+
 size_t PartitionedBatch::copy_results(PartitionIndex partition, size_t failed_index,
                                       std::span<PoolOperation> batch) const {
   const auto& [operations, batch_indices] = parts_[to_integer(partition)];
-  for (size_t index = 0; index < operations.size(); ++index) {
-    const PoolOperation& copy = operations[index];
+  const size_t prefix_size = get_prefix_size(partition);
+  for (size_t index = 0; index < batch_indices.size(); ++index) {
+    const PoolOperation& copy = operations[prefix_size + index];
     PoolOperation& operation = batch[batch_indices[index]];
     operation.observed = copy.observed;
     if (const Region range = copy.get_resolved_range(); copy.is_dependent() && range.size != 0) {
@@ -79,7 +86,8 @@ size_t PartitionedBatch::copy_results(PartitionIndex partition, size_t failed_in
           {operation.offset + (to_integer(range.offset) - to_integer(copy.offset)), range.size});
     }
   }
-  return failed_index < operations.size() ? batch_indices[failed_index] : batch.size();
+  return failed_index < operations.size() ? batch_indices[failed_index - prefix_size]
+                                          : batch.size();
 }
 
 }  // namespace poolfs

@@ -18,15 +18,21 @@ class PartitionedBatch {
   std::span<PoolOperation> get_part(PartitionIndex partition) {
     return parts_[to_integer(partition)].operations;
   }
+  // Starts a part with operations that are not in the batch. Once for each division.
+  void insert_prefix(PartitionIndex partition, std::span<const PoolOperation> prefix);
+  size_t get_prefix_size(PartitionIndex partition) const {
+    const Part& part = parts_[to_integer(partition)];
+    return part.operations.size() - part.batch_indices.size();
+  }
   // Copies the results of an executed part to `batch`. Converts `failed_index` from an index into
-  // the part to one into `batch`.
+  // the part, beyond its prefix, to one into `batch`.
   size_t copy_results(PartitionIndex partition, size_t failed_index,
                       std::span<PoolOperation> batch) const;
 
  private:
   struct Part {
     std::vector<PoolOperation> operations;
-    std::vector<uint32_t> batch_indices;  // Of each operation.
+    std::vector<uint32_t> batch_indices;  // Of each operation after the prefix.
   };
 
   PoolOperation& add_operation(const PartitionPiece& piece, const PoolOperation& operation,

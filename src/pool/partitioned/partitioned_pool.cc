@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "pool/partitioned/partitioned_batch.h"
+#include "pool/partitioned/run_verifier.h"
 
 namespace poolfs {
 namespace {
@@ -10,14 +11,19 @@ namespace {
 class PartitionedPool final : public Pool {
  public:
   PartitionedPool(std::string location, const PartitionMap& map,
-                  std::vector<std::shared_ptr<Pool>> members)
-      : location_(std::move(location)), map_(map), members_(std::move(members)) {}
+                  std::vector<std::shared_ptr<Pool>> members, Environment& environment)
+      : location_(std::move(location)),
+        map_(map),
+        members_(std::move(members)),
+        environment_(environment),
+        verifier_(map_, members_, environment) {}
 
   const std::string& get_location() const override { return location_; }
   uint64_t get_size() const override { return map_.get_pool_size(); }
   bool is_remote() const override { return members_.front()->is_remote(); }
   uint32_t get_member_count() const override { return map_.partition_count; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
+  Result<void> poll_data_members(const std::stop_token& stop_token) override;
 
   std::vector<ServerStatus> get_server_statuses() override {
     std::vector<ServerStatus> statuses;
@@ -44,6 +50,9 @@ class PartitionedPool final : public Pool {
   const std::string location_;
   const PartitionMap map_;
   const std::vector<std::shared_ptr<Pool>> members_;
+  Environment& environment_;
+  RunVerifier verifier_;
+  std::optional<uint32_t> polled_index_;
 };
 
 class PartitionedPool::Connection final : public PoolConnection {
@@ -54,8 +63,13 @@ class PartitionedPool::Connection final : public PoolConnection {
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
     const PartitionSet partitions = TRY(parts_.divide_batch(batch));
-    if (partitions.size() > 1) {
-      for (const PartitionIndex partition : partitions)
+    for (const PartitionIndex partition : partitions) {
+      const std::span<const PoolOperation> part = parts_.get_part(partition);
+      if (!get_state(partition).dependencies.empty() &&
+          std::ranges::any_of(part, &PoolOperation::can_write)) {
+        parts_.insert_prefix(partition, make_raises(partition));
+      }
+      if (partitions.size() > 1)
         get_member(partition).start_batch(parts_.get_part(partition), stop_token);
     }
     // Every started part is finished, also after an error.
@@ -65,6 +79,8 @@ class PartitionedPool::Connection final : public PoolConnection {
       const std::span<PoolOperation> part = parts_.get_part(partition);
       Result<size_t> result = partitions.size() > 1 ? member.finish_batch(part, stop_token)
                                                     : member.execute(part, stop_token);
+      if (const size_t raise_count = parts_.get_prefix_size(partition); result && raise_count != 0)
+        result = check_raises(partition, part.first(raise_count), *result);
       if (!outcome) continue;
       outcome = result ? std::min(*outcome, parts_.copy_results(partition, *result, batch))
                        : std::move(result);
@@ -80,19 +96,91 @@ class PartitionedPool::Connection final : public PoolConnection {
                                     const std::stop_token& stop_token) override {
     for (const PartitionIndex partition : partitions)
       TRY(get_member(partition).reconnect(stop_token));
+    TRY(pool_.verifier_.verify_runs(partitions, stop_token));
+    for (const PartitionIndex partition : partitions) {
+      std::optional<PartitionIndex>& subject = get_state(partition).refused_subject;
+      if (subject) TRY(pool_.verifier_.renew_mark(partition, *subject, stop_token));
+      subject.reset();
+    }
     return {};
   }
 
+  void add_dependency(PartitionSet partitions) override {
+    if (partitions.size() < 2) return;
+    for (const PartitionIndex partition : partitions) {
+      MemberState& state = get_state(partition);
+      state.required_point = get_latest_point(partition);
+      state.dependencies = state.dependencies | (partitions - PartitionSet::make(partition));
+    }
+  }
+
+  // Raises the mark that `holder` has for `subject`, without any other write.
+  Result<void> raise_mark(PartitionIndex holder, PartitionIndex subject,
+                          const std::stop_token& stop_token) {
+    add_dependency(PartitionSet::make(holder) | PartitionSet::make(subject));
+    Result<size_t> result;
+    do {
+      TRY(reconnect_partitions(PartitionSet::make(holder), stop_token));
+      std::vector<PoolOperation> raises = make_raises(holder);
+      result = get_member(holder).execute(raises, stop_token);
+      if (result) result = check_raises(holder, raises, *result);
+    } while (!result && result.error().code == ECONNRESET);
+    return result.map([](size_t) {});
+  }
+
  private:
+  struct MemberState {
+    std::unique_ptr<PoolConnection> connection;
+    PartitionSet dependencies;    // The subjects whose marks the next write here must raise.
+    HistoryPoint required_point;  // Of this member, at the latest add_dependency().
+    std::optional<PartitionIndex> refused_subject;
+  };
+
+  MemberState& get_state(PartitionIndex partition) { return members_[to_integer(partition)]; }
+  HistoryPoint get_latest_point(PartitionIndex partition) const {
+    return pool_.members_[to_integer(partition)]->get_latest_point();
+  }
+
   PoolConnection& get_member(PartitionIndex partition) {
-    std::unique_ptr<PoolConnection>& member = members_[to_integer(partition)];
+    std::unique_ptr<PoolConnection>& member = get_state(partition).connection;
     if (!member) member = pool_.members_[to_integer(partition)]->create_connection(incarnation_);
     return *member;
   }
 
+  // The marks keep a subject's previous run until its new one is verified. A write that raises the
+  // previous one meanwhile need not wait.
+  std::vector<PoolOperation> make_raises(PartitionIndex holder) {
+    std::vector<PoolOperation> raises;
+    for (const PartitionIndex subject : get_state(holder).dependencies) {
+      HistoryPoint point = get_latest_point(subject);
+      if (!pool_.verifier_.is_verified(subject, point.run_id))
+        point = get_state(subject).required_point;
+      if (point.run_id == 0) continue;
+      raises.push_back(PoolOperation::make_raise(get_high_water_mark_address(to_integer(subject)),
+                                                 {point.position, point.run_id}));
+    }
+    return raises;
+  }
+
+  // A failed raise has made `holder` skip every write of the batch that starts with `raises`.
+  Result<size_t> check_raises(PartitionIndex holder, std::span<const PoolOperation> raises,
+                              size_t failed_index) {
+    MemberState& state = get_state(holder);
+    if (failed_index >= raises.size()) {
+      state.dependencies = {};
+      return failed_index;
+    }
+    const uint64_t subject_index =
+        (to_integer(raises[failed_index].offset) - to_integer(get_high_water_mark_address(0))) /
+        sizeof(Word);
+    state.refused_subject = PartitionIndex(subject_index);
+    return make_error(ECONNRESET, "{}: the server of member {} has restarted", pool_.location_,
+                      subject_index);
+  }
+
   PartitionedPool& pool_;
   const uint64_t incarnation_;
-  std::vector<std::unique_ptr<PoolConnection>> members_;
+  std::vector<MemberState> members_;
   PartitionedBatch parts_;
 };
 
@@ -100,11 +188,30 @@ std::unique_ptr<PoolConnection> PartitionedPool::create_connection(uint64_t inca
   return std::make_unique<Connection>(*this, incarnation);
 }
 
+// Each call visits only the next member, on a socket that it closes again. The mark that it raises
+// there covers the transactions of this process that were local to the previous member.
+Result<void> PartitionedPool::poll_data_members(const std::stop_token& stop_token) {
+  const uint32_t count = get_member_count();
+  const uint32_t previous_index =
+      polled_index_ ? *polled_index_
+                    : static_cast<uint32_t>(environment_.generate_random() % count);
+  polled_index_ = (previous_index + 1) % count;
+  // The wait for an unreachable member would stop the visits of the others.
+  if (!std::ranges::all_of(members_[*polled_index_]->get_server_statuses(),
+                           &ServerStatus::is_connected)) {
+    return {};
+  }
+  return Connection(*this, 0).raise_mark(PartitionIndex{*polled_index_},
+                                         PartitionIndex{previous_index}, stop_token);
+}
+
 }  // namespace
 
 std::shared_ptr<Pool> make_partitioned_pool(std::string location, const PartitionMap& map,
-                                            std::vector<std::shared_ptr<Pool>> members) {
-  return std::make_shared<PartitionedPool>(std::move(location), map, std::move(members));
+                                            std::vector<std::shared_ptr<Pool>> members,
+                                            Environment& environment) {
+  return std::make_shared<PartitionedPool>(std::move(location), map, std::move(members),
+                                           environment);
 }
 
 }  // namespace poolfs

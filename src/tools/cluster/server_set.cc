@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "admin/pool_member.h"
 #include "common/text.h"
 #include "tools/replicas/machine_ring.h"
 #include "tools/replicas/replication_report.h"
@@ -12,8 +13,7 @@ namespace {
 constexpr std::chrono::milliseconds kStatusPollPeriod{20};
 
 std::string add_suffixes(const std::string& name, uint32_t member_index, uint32_t replica_index) {
-  return get_replica_path(member_index == 0 ? name : name + std::to_string(member_index),
-                          replica_index);
+  return get_replica_path(get_member_path(name, member_index), replica_index);
 }
 
 // Returns the value of --token-file in `server_options`, or "".

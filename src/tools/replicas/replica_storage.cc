@@ -16,21 +16,28 @@ namespace {
 constexpr uint32_t kMaxPlausibleVersion = 100;
 
 Result<PoolOffset> get_trailer_offset(const Superblock& superblock) {
-  return superblock.is_striped() ? superblock.label.get_trailer()
-                                 : TRY(superblock.compute_layout()).get_end();
+  return superblock.is_member() ? superblock.label.get_trailer()
+                                : TRY(superblock.compute_layout()).get_end();
 }
 
 // The records, the block checksums and the data blocks. See format/checksums.h.
 Result<std::vector<Region>> list_host_verified_regions(const Superblock& superblock) {
   const Layout layout = TRY(superblock.compute_layout());
   if (!layout.has_checksums()) return std::vector<Region>();
+  const auto make_region = [](PoolOffset start, PoolOffset end) {
+    return Region{start, to_integer(end) - to_integer(start)};
+  };
+  if (layout.is_partitioned()) {
+    const auto locate = std::bind_front(get_member_offset, std::cref(layout));
+    return std::vector{make_region(locate(layout.get_unit(Heap::kRecord, 0)),
+                                   locate(layout.get_metadata().offset)),
+                       make_region(locate(layout.get_block_checksum(0)),
+                                   PoolOffset{layout.get_partition_map().member_size})};
+  }
   const MemberLabel& label = superblock.label;
   const Region stripes =
       superblock.is_striped() ? label.geometry.get_member_stripes(label.member_index) : Region();
   if (label.member_index != 0) return std::vector{stripes};
-  const auto make_region = [](PoolOffset start, PoolOffset end) {
-    return Region{start, to_integer(end) - to_integer(start)};
-  };
   const PoolOffset end = superblock.is_striped() ? stripes.offset + stripes.size
                                                  : PoolOffset{superblock.get_file_size()};
   return std::vector{make_region(layout.get_unit(Heap::kRecord, 0), layout.get_metadata().offset),

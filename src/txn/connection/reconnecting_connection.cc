@@ -7,25 +7,6 @@
 namespace poolfs {
 namespace {
 
-// Reads the superblock without a PoolContext, which needs the layout that the superblock defines.
-class SuperblockReader final : public PoolReader {
- public:
-  explicit SuperblockReader(Pool& pool) : pool_connection_(pool.create_connection(0)) {}
-
-  Result<void> read_bytes(PoolOffset offset, std::span<std::byte> output) override {
-    auto read = PoolOperation::make_read(offset, output);
-    while (true) {
-      auto result = pool_connection_->execute({&read, 1}, {});
-      if (result) return {};
-      if (result.error().code != ECONNRESET) return tl::make_unexpected(result.error());
-      TRY(pool_connection_->reconnect({}));
-    }
-  }
-
- private:
-  std::unique_ptr<PoolConnection> pool_connection_;
-};
-
 bool is_broken(const Result<size_t>& result) {
   return get_retry_reason(result) == RetryReason::kConnectionBroken;
 }
@@ -80,15 +61,9 @@ bool PoolContext::confirm_membership(const Word& word) {
   return false;
 }
 
-Result<Superblock> fetch_unchecked_superblock(Pool& pool) {
-  SuperblockReader reader(pool);
-  return read_unchecked_superblock(pool, reader);
-}
-
 Result<std::unique_ptr<PoolContext>> attach_pool(std::shared_ptr<Pool> pool,
                                                  Environment& environment) {
-  SuperblockReader reader(*pool);
-  const Layout layout = TRY(read_superblock(*pool, reader));
+  const Layout layout = TRY(fetch_layout(*pool));
   return std::make_unique<PoolContext>(std::move(pool), layout, environment, true);
 }
 

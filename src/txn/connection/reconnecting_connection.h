@@ -62,10 +62,6 @@ struct PoolContext {
   std::stop_source abort_source;
 };
 
-struct Superblock;
-// Calls read_unchecked_superblock() on a connection of its own.
-Result<Superblock> fetch_unchecked_superblock(Pool& pool);
-
 // Reads the superblock, and attaches without joining. An unreachable server is waited for.
 Result<std::unique_ptr<PoolContext>> attach_pool(std::shared_ptr<Pool> pool,
                                                  Environment& environment);

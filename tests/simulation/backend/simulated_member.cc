@@ -117,7 +117,7 @@ std::shared_ptr<Pool> make_simulated_server_pool(Simulator& simulator, Process& 
     members.push_back(std::make_shared<SimulatedMember>(simulator, process, server));
   }
   if (const PartitionMap& map = simulator.get_options().partitions; map.partition_count != 0)
-    return make_partitioned_pool("simulated pool", map, std::move(members));
+    return make_partitioned_pool("simulated pool", map, std::move(members), process);
   return make_striped_pool("simulated pool", simulator.get_options().stripes, std::move(members),
                            process);
 }

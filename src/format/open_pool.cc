@@ -1,12 +1,30 @@
-#include "pool/open_pool.h"
+#include "format/open_pool.h"
 
 #include "common/net/socket_address.h"
+#include "format/superblock.h"
 #include "pool/mapped/mapped_pool.h"
+#include "pool/partitioned/partitioned_pool.h"
 #include "pool/pool_url.h"
 #include "pool/striped/striped_member.h"
 #include "pool/striped/striped_pool.h"
 
 namespace poolfs {
+namespace {
+
+Result<std::shared_ptr<Pool>> open_partitioned_pool(const std::string& location,
+                                                    std::vector<std::shared_ptr<Pool>> members) {
+  TRY(read_stripe_geometry(members));
+  Pool& first_member = *members.front();
+  const Layout layout =
+      TRY(decode_superblock(first_member, TRY(fetch_unchecked_superblock(first_member))));
+  if (layout.get_partition_count() != members.size())
+    return make_corruption_error("{}: the label contradicts the superblock", location);
+  auto pool = make_partitioned_pool(location, layout.get_partition_map(), std::move(members));
+  TRY(pool->create_connection(0)->reconnect({}));
+  return pool;
+}
+
+}  // namespace
 
 Result<std::shared_ptr<Pool>> open_pool(const std::string& location, const PoolOptions& options) {
   if (!location.starts_with(kTcpScheme)) return TRY(MappedPool::open_path(location));
@@ -30,6 +48,8 @@ Result<std::shared_ptr<Pool>> open_remote_pool(const std::string& location, cons
     if (is_partitioned) member_options.ring->set_partition_count(url.members.size());
   }
   if (members.size() == 1) return members[0];
+  if (TRY(fetch_label(*members[0])).geometry.is_partitioned())
+    return open_partitioned_pool(location, std::move(members));
   return open_striped_pool(location, std::move(members));
 }
 
