@@ -98,9 +98,10 @@ Result<void> RunVerifier::try_verification(std::span<MemberConnection> members,
   TRY(verify_high_water_marks(members, pairs, stop_token));
   for (const PartitionIndex partition : partitions) {
     MemberConnection& member = members[to_integer(partition)];
-    auto store =
-        PoolOperation::make_store(map_.verified_run_word, make_run_word(member.get_run_id(), true));
-    TRY(member.execute_batch({&store, 1}, stop_token));
+    auto swap =
+        PoolOperation::make_cas(map_.verified_run_word, make_run_word(member.get_run_id(), false),
+                                make_run_word(member.get_run_id(), true));
+    TRY(member.execute_batch({&swap, 1}, stop_token));
     record_run(partition);
   }
   return {};
