@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/thread/parallel_tasks.h"
 #include "common/timestamp.h"
 #include "fs/mount_support.h"
+#include "fs/state/partition_groups.h"
+#include "poolfs/abort_scope.h"
 #include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
@@ -157,6 +160,21 @@ void save_access_group(Volume& volume, const std::stop_token& stop_token,
     volume.get_pending_accesses().remove_entry(inode, access);
 }
 
+std::vector<std::span<InodeNumber>> group_inodes(const Layout& layout,
+                                                 std::span<InodeNumber> inodes, size_t max_size) {
+  return group_by_partition(inodes, max_size,
+                            [&](InodeNumber inode) { return layout.get_home_partition(inode); });
+}
+
+Result<void> store_current_uses(Context& context, std::span<const InodeNumber> inodes) {
+  for (const InodeNumber number : inodes) {
+    const Inode inode = TRY(load_inode(context, number));
+    if (inode.record.is_orphan()) return make_error(ESTALE);
+    TRY(store_use(context, inode, {.use_time = context.get_time()}));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> store_last_use(Context& context, const Inode& inode) {
@@ -225,15 +243,13 @@ bool needs_last_use(Context& context, const Inode& inode) {
                            context.get_time());
 }
 
-Result<void> save_uses(Volume& volume, const Caller& caller, std::span<const InodeNumber> inodes) {
-  if (inodes.empty()) return {};
-  return volume.run(caller, Access::kCoordinate, [&](Context& context) -> Result<void> {
-    for (const InodeNumber number : inodes) {
-      const Inode inode = TRY(load_inode(context, number));
-      if (inode.record.is_orphan()) return make_error(ESTALE);
-      TRY(store_use(context, inode, {.use_time = context.get_time()}));
-    }
-    return {};
+Result<void> save_uses(Volume& volume, const Caller& caller, std::vector<InodeNumber> inodes) {
+  const auto groups = group_inodes(volume.get_layout(), inodes, inodes.size());
+  const std::stop_token abort_token = AbortScope::get_current_token();
+  return run_parallel_tasks(groups.size(), volume.get_parallel_commit_count(), [&](size_t index) {
+    const AbortScope abort_scope(abort_token);
+    return volume.run(caller, Access::kCoordinate,
+                      [&](Context& context) { return store_current_uses(context, groups[index]); });
   });
 }
 
@@ -271,10 +287,8 @@ void flush_overdue_access_times(Volume& volume, const std::stop_token& stop_toke
   const auto is_overdue = [&](const PendingAccess& access) {
     return std::abs(now - access.creation_time) >= min_age.count();
   };
-  const std::vector<InodeNumber> inodes = volume.get_pending_accesses().select_inodes(is_overdue);
-  for (size_t start = 0; start < inodes.size(); start += kAccessesPerCommit) {
-    const auto group =
-        std::span(inodes).subspan(start, std::min(inodes.size() - start, kAccessesPerCommit));
+  std::vector<InodeNumber> inodes = volume.get_pending_accesses().select_inodes(is_overdue);
+  for (const auto group : group_inodes(volume.get_layout(), inodes, kAccessesPerCommit)) {
     if (group.size() > 1) save_access_group(volume, stop_token, group);
     for (const InodeNumber inode : group) save_pending_access(volume, stop_token, inode);
   }

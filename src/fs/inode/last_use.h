@@ -31,7 +31,7 @@ void record_close(const OpenFile& file);
 bool needs_last_use(Context& context, const Inode& inode);
 // Commits the last-use time of all `inodes` in one transaction, which writes two words for each.
 // Fails with ESTALE if one of them has lost its last name.
-Result<void> save_uses(Volume& volume, const Caller& caller, std::span<const InodeNumber> inodes);
+Result<void> save_uses(Volume& volume, const Caller& caller, std::vector<InodeNumber> inodes);
 
 // Fills in the last-use time, and lets this host see its own pending entry.
 Result<void> load_use_attributes(Context& context, const Inode& inode, Attributes& attributes);

@@ -6,6 +6,7 @@
 #include "fs/listing/overflow_trees.h"
 #include "fs/lock/locks.h"
 #include "fs/reclaim/free_inode.h"
+#include "fs/state/partition_groups.h"
 #include "host/worker/removal_log.h"
 
 namespace poolfs {
@@ -141,16 +142,11 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
   return outcomes;
 }
 
-// Scans the hazard slots, and then frees as much of each of `slots` as one transaction can. The
-// words of `slots` must have been loaded before this call (R9). If `writer` is null, each
-// transaction borrows a worker.
-Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_token,
+// reclaim_scanned_slots() for `slots` of one partition.
+Result<void> reclaim_in_partition(Volume& volume, const std::stop_token& stop_token,
                                    std::span<const SlotWord> slots, ReclaimProgress& progress,
-                                   const WorkerLease* writer = nullptr) {
-  if (slots.empty()) return {};
-  PartitionSet partitions;
-  for (const SlotWord& slot : slots)
-    partitions.insert(volume.get_layout().get_partition(slot.slot));
+                                   const WorkerLease* writer) {
+  const auto partitions = PartitionSet::make(volume.get_layout().get_partition(slots.front().slot));
   const auto protected_inodes =
       TRY(volume.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
         return load_protected_inodes(connection, volume.get_hazards(), partitions);
@@ -192,10 +188,24 @@ Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_t
   return {};
 }
 
+// Scans the hazard slots, and then frees as much of each of `slots` as one transaction can. The
+// words of `slots` must have been loaded before this call (R9). If `writer` is null, each
+// transaction borrows a worker.
+Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_token,
+                                   std::vector<SlotWord> slots, ReclaimProgress& progress,
+                                   const WorkerLease* writer = nullptr) {
+  const auto get_partition = [&](const SlotWord& slot) {
+    return volume.get_layout().get_partition(slot.slot);
+  };
+  for (const auto group : group_by_partition(std::span(slots), slots.size(), get_partition))
+    TRY(reclaim_in_partition(volume, stop_token, group, progress, writer));
+  return {};
+}
+
 Result<void> reclaim_slots(Volume& volume, const std::stop_token& stop_token,
-                           std::span<const SlotIndex> slots, ReclaimProgress& progress) {
-  for (size_t start = 0; start < slots.size(); start += kSlotsPerHazardScan) {
-    const auto part = slots.subspan(start, std::min(slots.size() - start, kSlotsPerHazardScan));
+                           std::vector<SlotIndex> slots, ReclaimProgress& progress) {
+  const auto get_partition = [&](SlotIndex slot) { return volume.get_layout().get_partition(slot); };
+  for (const auto part : group_by_partition(std::span(slots), kSlotsPerHazardScan, get_partition)) {
     std::vector<SlotIndex> pending(part.begin(), part.end());
     while (!pending.empty()) {
       TRY(reclaim_scanned_slots(volume, stop_token, TRY(load_slots(volume, stop_token, pending)),

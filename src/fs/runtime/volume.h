@@ -59,6 +59,11 @@ class Volume {
   const Layout& get_layout() const { return membership_.get_pool_context().layout; }
   Environment& get_environment() const { return membership_.get_pool_context().environment; }
   bool is_remote() const { return membership_.get_pool_context().pool->is_remote(); }
+  // The threads that one call may use for its commits. A host without maintenance threads starts
+  // none.
+  size_t get_parallel_commit_count() const {
+    return options_.has_maintenance_thread ? get_layout().get_geometry().workers_per_host : 1;
+  }
   bool is_read_only() const { return is_read_only_; }
   void set_read_only(bool is_read_only) { is_read_only_ = is_read_only; }
   bool updates_access_time() const { return options_.updates_access_time && !is_read_only(); }
