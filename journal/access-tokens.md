@@ -31,11 +31,16 @@ A test that declared `/` independent found it. The file is now created empty, an
 A copy is valid for one second from the *start* of the lookup that confirmed it, by a clock that counts suspension. A paused host therefore wakes up with an invalid copy.
 
 Refusing requests while the copy is invalid would fail builds in every failover, and on every overloaded host. So such a request waits for the next poll, as it would wait for the pool
-anyway, and gets that poll's error. A poll that takes longer than a second still serves the requests that arrived up to a second after its start. A table that does not parse admits no token, since skipping a line could skip a revocation.
+anyway, and gets that poll's error. A waiting request starts that poll early. In the first version it did not, so in an outage each request took up to a third of a second to fail. A poll that takes longer than a second still serves the requests that arrived up to a second after its start. A table that does not parse admits no token, since skipping a line could skip a revocation.
 
 Polling only while requests arrive would save idle hosts' requests, but put a round trip before the first request after each pause.
 
 The commands sleep for the second. Otherwise `T=$(poolfs token create ...); curl ...` fails for up to a third of a second, and a script cannot know when a revocation is complete.
+
+## Checks
+
+libFuzzer ran 1.8 million inputs in 90 s, with ASan and UBSan, through the parsers of the table, of a tree's path and of the `Authorization` header, and found nothing (`tests/access/fuzz/run`).
+With the memory server stopped by SIGSTOP and `--reconnect-timeout 1s`, a GET with a token got 503, and 404 below `/.miss-on-outage`.
 
 ## Listeners without a token
 

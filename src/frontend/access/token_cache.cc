@@ -8,6 +8,9 @@
 namespace poolfs {
 namespace {
 
+// While requests wait. In an outage, each then fails after about this time.
+constexpr std::chrono::milliseconds kMinPollInterval{5};
+
 // Unlike std::chrono::steady_clock, this includes the time in which the machine is suspended.
 std::chrono::nanoseconds get_time_since_boot() {
   timespec time{};
@@ -55,11 +58,15 @@ Result<void> TokenCache::refresh_table(FileSystem& file_system, const std::stop_
 }
 
 void TokenCache::poll_table(FileSystem& file_system, const std::stop_token& stop_token) {
-  std::chrono::nanoseconds delay = kPollInterval;
-  while (sleep_unless_stopped(delay, stop_token)) {
-    const std::chrono::nanoseconds start_time = get_time_since_boot();
+  for (auto start_time = std::chrono::steady_clock::now();
+       sleep_unless_stopped(kMinPollInterval, stop_token);) {
+    std::unique_lock lock(mutex_);
+    refresh_requested_.wait_until(lock, stop_token, start_time + kPollInterval,
+                                  [this] { return waiter_count_ > 0; });
+    lock.unlock();
+    if (stop_token.stop_requested()) return;
+    start_time = std::chrono::steady_clock::now();
     std::ignore = refresh_table(file_system, stop_token);
-    delay = start_time + kPollInterval - get_time_since_boot();
   }
 }
 
@@ -75,7 +82,11 @@ Result<TokenCache::CurrentTable> TokenCache::get_current_table(bool may_wait,
     const auto has_result = [&] {
       return is_current() || (refresh_count_ != initial_refresh_count && !refresh_result_);
     };
-    if (!refresh_finished_.wait(lock, stop_token, has_result)) return make_error(EINTR);
+    ++waiter_count_;
+    refresh_requested_.notify_one();
+    const bool is_finished = refresh_finished_.wait(lock, stop_token, has_result);
+    --waiter_count_;
+    if (!is_finished) return make_error(EINTR);
     if (!is_current()) return tl::make_unexpected(refresh_result_.error());
   }
   CurrentTable current{table_};

@@ -25,7 +25,8 @@ class TokenCache {
   // Takes one lookup unless the table has changed. Only one thread may call this at a time.
   // `file_system` must outlive the calls of get_current_table().
   Result<void> refresh_table(FileSystem& file_system, const std::stop_token& stop_token = {});
-  // Calls refresh_table() every kPollInterval until `stop_token` has a stop request.
+  // Calls refresh_table() every kPollInterval, and earlier while a request waits, until
+  // `stop_token` has a stop request.
   void poll_table(FileSystem& file_system, const std::stop_token& stop_token);
 
   // If the copy is too old, waits for the next refresh and returns its error, or fails with
@@ -41,7 +42,9 @@ class TokenCache {
   std::atomic<bool> has_seen_table_ = false;
   TokenFileVersion version_;  // Only the refreshing thread uses it.
   std::mutex mutex_;
+  std::condition_variable_any refresh_requested_;
   std::condition_variable_any refresh_finished_;
+  size_t waiter_count_ = 0;
   FileSystem* file_system_ = nullptr;
   std::shared_ptr<const TokenTable> table_ = std::make_shared<TokenTable>();
   std::chrono::nanoseconds expiry_time_{};  // Since boot.
