@@ -2,7 +2,7 @@
 set(library_layers common pool format txn alloc host image overlay fs admin)
 list(TRANSFORM library_layers APPEND "/*.cc" OUTPUT_VARIABLE library_patterns)
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS ${library_patterns})
-# Only the tools are HTTP clients, and the library does not depend on Boost.
+# The library does not use HTTP, and depends on neither Boost nor OpenSSL.
 list(FILTER library_sources EXCLUDE REGEX "/common/net/http_[a-z_]+\\.cc$")
 add_library(poolfs STATIC ${library_sources})
 target_compile_features(poolfs PUBLIC cxx_std_20)

@@ -3,9 +3,9 @@
 
 #include <functional>
 
+#include "common/net/http_stream.h"
 #include "http_server/request_parser.h"
 #include "http_server/response.h"
-#include "http_server/stream.h"
 #include "poolfs/types.h"
 
 namespace poolfs::http {

@@ -88,7 +88,7 @@ TEST_F(BenchHttpTest, NamesTheCauseOfAFailure) {
   EXPECT_THAT(run_poolfs({"bench", get_url("a"), "--sizes=32M"}).standard_error,
               HasSubstr("status 401"));
   EXPECT_THAT(run_bench({get_url("outside")}).standard_error, HasSubstr("status 403"));
-  EXPECT_THAT(run_bench({"https://" + closed_port.get_address()}).standard_error,
+  EXPECT_THAT(run_bench({"ftp://" + closed_port.get_address()}).standard_error,
               HasSubstr("not a URL of the form http://"));
   EXPECT_THAT(run_bench({get_url("a"), "--pattern=bazel"}).standard_error,
               HasSubstr("needs a directory"));

@@ -41,6 +41,20 @@ TEST_F(HttpTlsTest, TransfersObjectsOfEachSize) {
   }
 }
 
+TEST_F(HttpTlsTest, BenchVerifiesTheCertificateAndTheName) {
+  const auto run_bench = [&](const std::string& url, const char* trusted_file) {
+    return run_shell(
+        R"(SSL_CERT_FILE=$3 exec "$1" bench "$2/cache" --duration 200ms --shared-names 8 --working-set 8M)",
+        {get_poolfs_binary(), url, directory_.get_path() / trusted_file});
+  };
+  const ProcessResult result = run_bench(url_, "certificate");
+  EXPECT_EQ(result.exit_status, 0) << result.standard_error;
+  EXPECT_THAT(run_bench(url_, "missing").standard_error, HasSubstr("self-signed certificate"));
+  EXPECT_THAT(
+      run_bench("https://localhost" + url_.substr(url_.rfind(':')), "certificate").standard_error,
+      HasSubstr("hostname mismatch"));
+}
+
 TEST_F(HttpTlsTest, TellsAClientWithoutTlsTheCause) {
   const HttpResponse response = send_request("GET /healthz");
   EXPECT_EQ(response.status, 400);

@@ -12,14 +12,16 @@ namespace {
 namespace beast_http = boost::beast::http;
 
 constexpr std::string_view kScheme = "http://";
+constexpr std::string_view kTlsScheme = "https://";
 // `buffer_` has one half for received bytes, and one for the decoded body.
 constexpr size_t kReceiveSize = size_t{128} << 10;
 constexpr size_t kMaxErrorTextSize = 200;
 
-// A socket's timeout is reported as EAGAIN, or by connect() as EINPROGRESS.
-tl::unexpected<Error> make_socket_error(std::string_view call_name) {
-  if (errno == EAGAIN || errno == EINPROGRESS) errno = ETIMEDOUT;
-  return make_system_error(call_name);
+// Stream reports a socket's timeout as 0 bytes.
+Result<size_t> check_transfer(std::string_view call_name, const Result<size_t>& size) {
+  if (size.value_or(0) > 0) return size;
+  const Error error = size ? Error{ETIMEDOUT, {}} : size.error();
+  return make_error(error.code, "{}: {}", call_name, describe_error(error));
 }
 
 int convert_status(unsigned status) {
@@ -36,15 +38,18 @@ bool Url::is_url(std::string_view text) {
 }
 
 Result<Url> Url::parse(std::string_view text) {
-  std::string_view rest = text.substr(std::min(kScheme.size(), text.size()));
+  const bool uses_tls = text.starts_with(kTlsScheme);
+  const std::string_view scheme = uses_tls ? kTlsScheme : kScheme;
+  std::string_view rest = text.substr(std::min(scheme.size(), text.size()));
   while (rest.ends_with('/')) rest.remove_suffix(1);
   const size_t path_offset = std::min(rest.find('/'), rest.size());
-  if (!text.starts_with(kScheme) || path_offset == 0 ||
+  if (!text.starts_with(scheme) || path_offset == 0 ||
       rest.find_first_of(" \t\r\n?#@") != std::string_view::npos) {
-    return make_error(EINVAL, "'{}' is not a URL of the form http://HOST[:PORT][/PATH]", text);
+    return make_error(EINVAL,
+                      "'{}' is not a URL of the form http://HOST[:PORT][/PATH], or https://", text);
   }
-  return Url{add_default_port(rest.substr(0, path_offset), 80),
-             std::string(rest.substr(path_offset))};
+  return Url{add_default_port(rest.substr(0, path_offset), uses_tls ? 443 : 80),
+             std::string(rest.substr(path_offset)), uses_tls};
 }
 
 ClientConnection::ClientConnection(Url url, ClientOptions options)
@@ -65,19 +70,19 @@ Result<void> ClientConnection::send_request(std::string_view method, std::string
 
   Response response;
   const auto exchange_messages = [&]() -> Result<void> {
-    if (!socket_.is_valid()) TRY(connect_socket());
+    if (!stream_) TRY(connect_socket());
     Result<void> result = send_message(head, body_parts);
     // A server that refuses a body responds, and closes the connection without reading the rest.
-    if (result || result.error().code != ETIMEDOUT) {
+    if (result || (result.error().code != ETIMEDOUT && result.error().code != EPROTO)) {
       size_t input_size = 0;
       do {
         result = receive_response(method != "HEAD", on_body, response, input_size);
       } while (result && response.status / 100 == 1);
     }
-    if (!result) socket_.reset();
+    if (!result) stream_.reset();
     return result;
   };
-  const bool is_reused = socket_.is_valid();
+  const bool is_reused = stream_ != nullptr;
   Result<void> result = exchange_messages();
   // The server may have closed the idle connection.
   if (!result && is_reused && !response.has_begun && result.error().code != ETIMEDOUT) {
@@ -86,7 +91,8 @@ Result<void> ClientConnection::send_request(std::string_view method, std::string
 
   if (result && response.status / 100 == 2) return {};
   if (result && response.status == 404) return make_error(ENOENT);
-  const std::string target = fmt::format("{}{}{}/{}", kScheme, url_.authority, url_.path, path);
+  const std::string target = fmt::format("{}{}{}/{}", url_.uses_tls ? kTlsScheme : kScheme,
+                                         url_.authority, url_.path, path);
   if (!result) {
     return make_error(ENOTCONN, "{} {}: {}", method, target, describe_error(result.error()));
   }
@@ -106,32 +112,29 @@ Result<void> ClientConnection::connect_socket() {
     TRY(set_socket_option(candidate.get(), SOL_SOCKET, SO_SNDTIMEO, timeout));
     TRY(set_socket_option(candidate.get(), SOL_SOCKET, SO_RCVTIMEO, timeout));
     if (connect(candidate.get(), address.get_pointer(), address.size) == 0) {
-      socket_ = std::move(candidate);
+      TlsSession session;
+      if (url_.uses_tls)
+        session = TRY(create_client_session(TRY(split_address(url_.authority)).host));
+      stream_ = std::make_unique<Stream>(std::move(candidate), std::move(session));
       return {};
     }
-    result = make_socket_error("connect");
+    if (errno == EINPROGRESS) errno = ETIMEDOUT;
+    result = make_system_error("connect");
   }
   return result;
 }
 
 Result<void> ClientConnection::send_message(std::string_view head,
                                             std::initializer_list<Bytes> body_parts) {
-  std::vector<iovec> parts = {{const_cast<char*>(head.data()), head.size()}};
+  std::vector<std::span<const char>> parts = {head};
   for (const Bytes part : body_parts) {
-    if (!part.empty()) parts.push_back({const_cast<std::byte*>(part.data()), part.size()});
+    if (!part.empty()) parts.emplace_back(reinterpret_cast<const char*>(part.data()), part.size());
   }
-  msghdr message{};
-  message.msg_iov = parts.data();
-  message.msg_iovlen = parts.size();
-  while (parts.back().iov_len > 0) {
-    const ssize_t sent_size = TEMP_FAILURE_RETRY(sendmsg(socket_.get(), &message, MSG_NOSIGNAL));
-    if (sent_size < 0) return make_socket_error("send");
-    auto remaining_size = static_cast<size_t>(sent_size);
-    for (iovec& part : parts) {
-      const size_t part_size = std::min(remaining_size, part.iov_len);
-      part = {static_cast<char*>(part.iov_base) + part_size, part.iov_len - part_size};
-      remaining_size -= part_size;
-    }
+  parts.emplace_back();
+  for (size_t index = 0; !parts[index].empty();) {
+    size_t size = TRY(check_transfer("send", stream_->send_bytes(parts[index], parts[index + 1])));
+    while (size > 0 && size >= parts[index].size()) size -= parts[index++].size();
+    parts[index] = parts[index].subspan(size);
   }
   return {};
 }
@@ -147,13 +150,10 @@ Result<void> ClientConnection::receive_response(bool has_body, const BodyHandler
   // An interim response may have left the start of this one.
   for (bool needs_input = input_size == 0; !parser.is_done(); needs_input = true) {
     if (needs_input) {
-      const ssize_t received_size =
-          TEMP_FAILURE_RETRY(recv(socket_.get(), input + input_size, kReceiveSize - input_size, 0));
-      if (received_size < 0) return make_socket_error("receive");
-      // A body without a length cannot be told from a truncated one, so it is an error too.
-      if (received_size == 0) return make_error(ECONNRESET, "the server closed the connection");
+      // A body without a length cannot be told from a truncated one, so the end is an error too.
+      input_size += TRY(check_transfer(
+          "receive", stream_->receive_bytes({input + input_size, kReceiveSize - input_size})));
       response.has_begun = true;
-      input_size += static_cast<size_t>(received_size);
     }
 
     parser.get().body().data = body;
@@ -175,7 +175,7 @@ Result<void> ClientConnection::receive_response(bool has_body, const BodyHandler
       TRY(on_body(std::as_bytes(std::span(body, body_size))));
     }
   }
-  if (response.status / 100 != 1 && (!parser.keep_alive() || input_size > 0)) socket_.reset();
+  if (response.status / 100 != 1 && (!parser.keep_alive() || input_size > 0)) stream_.reset();
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/net/http_stream.h"
 #include "common/net/socket_address.h"
 
 namespace poolfs::http {
@@ -17,11 +18,12 @@ inline constexpr std::string_view kMissOnOutagePrefix = "/.miss-on-outage/";
 struct Url {
   // Whether `text` has a scheme, supported or not.
   static bool is_url(std::string_view text);
-  // Accepts http://HOST[:PORT][/PATH].
+  // Accepts http://HOST[:PORT][/PATH], and the same with https.
   static Result<Url> parse(std::string_view text);
 
   std::string authority;  // HOST:PORT.
   std::string path;       // Has no trailing slash.
+  bool uses_tls = false;
 };
 
 struct ClientOptions {
@@ -61,7 +63,7 @@ class ClientConnection {
 
   Url url_;
   ClientOptions options_;
-  FileDescriptor socket_;
+  std::unique_ptr<Stream> stream_;
   std::vector<char> buffer_;
 };
 

@@ -1,6 +1,6 @@
 #include "frontend/cache/buffered_upload.h"
 
-#include <algorithm>
+#include <cstring>
 
 #include "frontend/cache/bazel_path.h"
 
@@ -51,7 +51,7 @@ Result<void> BufferedUpload::append_data(std::span<const std::byte> data) {
     if (get_append_buffer().empty()) TRY(start_write());
     const std::span<std::byte> space = get_append_buffer();
     const auto part = data.first(std::min(data.size(), space.size()));
-    if (part.data() != space.data()) std::ranges::copy(part, space.begin());
+    if (part.data() != space.data()) std::memcpy(space.data(), part.data(), part.size());
     buffered_size_ += part.size();
     received_size_ += part.size();
     data = data.subspan(part.size());

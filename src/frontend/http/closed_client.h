@@ -1,6 +1,6 @@
 #pragma once
 
-#include "http_server/stream.h"
+#include "common/net/http_stream.h"
 
 namespace poolfs::http {
 

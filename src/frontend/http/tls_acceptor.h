@@ -1,7 +1,7 @@
 #pragma once
 
+#include "common/net/http_stream.h"
 #include "frontend/access/certificate_source.h"
-#include "http_server/stream.h"
 
 namespace poolfs::http {
 

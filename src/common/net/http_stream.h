@@ -15,8 +15,11 @@ struct TlsSessionDeleter {
 };
 using TlsSession = std::unique_ptr<SSL, TlsSessionDeleter>;
 
-// The bytes of a non-blocking socket. A transfer returns 0 if it would block, and an edge-triggered
-// event then follows. Used by one thread at a time.
+// Verifies the server's certificate for `host` with OpenSSL's default trust store.
+Result<TlsSession> create_client_session(const std::string& host);
+
+// The bytes of a socket. A transfer returns 0 if it would block, or has reached the socket's timeout.
+// Used by one thread at a time.
 class Stream {
  public:
   // With a `session`, the first transfers also do its handshake.
@@ -25,7 +28,7 @@ class Stream {
   Stream& operator=(const Stream&) = delete;
 
   int get_socket() const { return socket_.get(); }
-  // `events` are those of epoll.
+  // `events` are edge-triggered ones of epoll. After the first call, input is read only after its event.
   void record_events(uint32_t events);
   // Fails with ECONNRESET at the end of the input.
   Result<size_t> receive_bytes(std::span<char> buffer);
@@ -44,6 +47,7 @@ class Stream {
   TlsSession session_;
   // A short read has emptied the socket, which saves the call that would give EAGAIN.
   bool may_have_input_ = true;
+  bool has_events_ = false;
   // The end of the input has no event of its own if it arrives together with data.
   bool has_hangup_ = false;
 };

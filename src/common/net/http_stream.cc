@@ -1,4 +1,4 @@
-#include "http_server/stream.h"
+#include "common/net/http_stream.h"
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
@@ -27,6 +27,23 @@ int convert_to_bio_result(BIO* bio, int direction, const Result<size_t>& result,
 }  // namespace
 
 void TlsSessionDeleter::operator()(SSL* session) const { SSL_free(session); }
+
+Result<TlsSession> create_client_session(const std::string& host) {
+  // Loading the trust store takes tens of milliseconds.
+  static SSL_CTX* const kContext = [] {
+    SSL_CTX* const context = SSL_CTX_new(TLS_client_method());
+    if (context != nullptr) SSL_CTX_set_default_verify_paths(context);
+    return context;
+  }();
+  TlsSession session(SSL_new(kContext));
+  // SSL_set1_host() also accepts an IP address, for which no server name is sent.
+  if (!session || SSL_set1_host(session.get(), host.c_str()) != 1) return make_error(EINVAL, "cannot start TLS for {}", host);
+  if (X509_VERIFY_PARAM_get0_host(SSL_get0_param(session.get()), 0) != nullptr) SSL_set_tlsext_host_name(session.get(), host.c_str());
+  SSL_set_min_proto_version(session.get(), TLS1_2_VERSION);
+  SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
+  SSL_set_connect_state(session.get());
+  return session;
+}
 
 Stream::Stream(FileDescriptor socket, TlsSession session)
     : socket_(std::move(socket)), session_(std::move(session)) {
@@ -76,6 +93,8 @@ Result<size_t> Stream::convert_tls_result(int result, size_t size) {
             "this port needs https://"),
         {});
   }
+  if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK)
+    return make_error(EPROTO, "TLS: {}; SSL_CERT_FILE selects the trusted certificates", X509_verify_cert_error_string(verdict));
   const char* const reason = ERR_reason_error_string(cause);
   return make_error(EPROTO, "TLS: {}", reason != nullptr ? reason : "unknown error");
 }
@@ -97,8 +116,7 @@ Result<size_t> Stream::send_bytes(std::span<const char> first, std::span<const c
     first = second;
   } else if (first.size() < record.size()) {
     second = second.first(std::min(second.size(), record.size() - first.size()));
-    first = {record.begin(),
-             std::ranges::copy(second, std::ranges::copy(first, record.begin()).out).out};
+    first = {record.data(), std::copy(second.begin(), second.end(), std::copy(first.begin(), first.end(), record.data()))};
   }
   size_t size = 0;
   ERR_clear_error();
@@ -107,14 +125,15 @@ Result<size_t> Stream::send_bytes(std::span<const char> first, std::span<const c
 }
 
 void Stream::record_events(uint32_t events) {
+  has_events_ = true;
   may_have_input_ |= (events & EPOLLIN) != 0;
   has_hangup_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
 }
 
 Result<size_t> Stream::receive_from_socket(std::span<char> buffer) {
-  if (!may_have_input_ && !has_hangup_) return 0;
+  if (has_events_ && !may_have_input_ && !has_hangup_) return 0;
   const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_.get(), buffer.data(), buffer.size(), 0));
-  if (size == 0) return make_error(ECONNRESET);
+  if (size == 0) return make_error(ECONNRESET, "the peer closed the connection");
   may_have_input_ = size == std::ssize(buffer);
   return convert_result(size);
 }
