@@ -24,10 +24,11 @@ Result<size_t> check_transfer(std::string_view call_name, const Result<size_t>& 
   return make_error(error.code, "{}: {}", call_name, describe_error(error));
 }
 
-int convert_status(unsigned status) {
+int convert_status(unsigned status, bool has_retry_after) {
   if (status == 401 || status == 403) return EACCES;
   if (status == 413 || status == 507) return ENOSPC;
-  return status / 100 == 4 && status != 408 && status != 429 ? EINVAL : EIO;
+  if (status / 100 == 4 && status != 408 && status != 429) return EINVAL;
+  return has_retry_after ? EBUSY : EIO;
 }
 
 }  // namespace
@@ -96,8 +97,8 @@ Result<void> ClientConnection::send_request(std::string_view method, std::string
   if (!result) {
     return make_error(ENOTCONN, "{} {}: {}", method, target, describe_error(result.error()));
   }
-  return make_error(convert_status(response.status), "{} {}: status {}: {}", method, target,
-                    response.status,
+  return make_error(convert_status(response.status, response.has_retry_after),
+                    "{} {}: status {}: {}", method, target, response.status,
                     response.error_text.substr(0, response.error_text.find_first_of("\r\n")));
 }
 
@@ -169,6 +170,7 @@ Result<void> ClientConnection::receive_response(bool has_body, const BodyHandler
     const size_t body_size = kReceiveSize - parser.get().body().size;
     response.status = parser.get().result_int();
     if (response.status / 100 != 2) {
+      response.has_retry_after = parser.get().count(beast_http::field::retry_after) > 0;
       response.error_text.append(
           body, std::min(body_size, kMaxErrorTextSize - response.error_text.size()));
     } else if (on_body && body_size > 0) {

@@ -18,6 +18,14 @@ constexpr size_t kMinBufferSize = size_t{4} << 20;
 // The start of the buffer has a slot for each metadata file.
 constexpr size_t kObjectOffset = kMaxEntryFileCount * kMaxMetadataSize;
 
+// The set-up runs as fast as it can, which may overload a listener.
+Result<void> retry_overload(const auto& store_object) {
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
+    Result<void> result = store_object();
+    if (result || result.error().code != EBUSY) return result;
+  }
+}
+
 Clock::time_point wait_for_start(Client::ScheduledTime scheduled_time) {
   if (!scheduled_time) return Clock::now();
   std::this_thread::sleep_until(*scheduled_time);
@@ -73,14 +81,15 @@ Result<void> Client::prepare_cache() {
     ++state_.progress_count;
   }
   do {
-    TRY(add_object(kCreate, {}));
+    TRY(retry_overload([&] { return add_object(kCreate, {}); }));
     ++state_.progress_count;
   } while (workload_.should_prefill && !is_working_set_exceeded());
   TRY(evict_excess_objects());
   // The shared names come last, so that an external eviction removes them last.
   for (uint64_t rank = workload_.machine_index * peers_.size() + client_index_ % peers_.size();
        rank < workload_.shared_name_count; rank += workload_.machine_count * peers_.size()) {
-    if (!has_entry(get_shared_name(rank))) TRY(replace_shared_object(rank, {}));
+    if (!has_entry(get_shared_name(rank)))
+      TRY(retry_overload([&] { return replace_shared_object(rank, {}); }));
     ++state_.progress_count;
   }
   return {};

@@ -118,7 +118,7 @@ bool RemoteStore::upload_object(const std::string& path,
     result = make_error(EINVAL, "PUT {}/{}: status 404", url_.path, path);
   if (result.error().code == EACCES) is_writable_ = false;
   report_failure(result.error());
-  return is_outage(result.error()) || result.error().code == EIO;
+  return is_outage(result.error()) || result.error().code == EIO || result.error().code == EBUSY;
 }
 
 Result<void> RemoteStore::send_request(std::string_view method, const std::string& path,
