@@ -8,7 +8,7 @@ kernels=(6.1 6.12)
 guest_count=$((core_count / 4))
 guest_tests=('tools:*.Linkers/mmap*' preload direct fuse 'remote:*MountTest.*')
 fault_scenarios='one-directory|one-name|full-pool-faults|client-faults'
-thread_sanitizer_tests=(-L '^(bench|direct|fault|fuse|go_cache|http|preload|remote|replication)$'
+thread_sanitizer_tests=(-L '^(bench|direct|fault|fuse|go_cache|grpc|http|preload|remote|replication)$'
   -R "Test\.|FaultScenario\.($fault_scenarios)/")
 if ((core_count < 8)); then
   echo ".ci/run: with fewer than 8 cores, the guests run only Linux 6.1 and mapped pools, and"
@@ -22,7 +22,7 @@ fi
 # process, so they would only repeat the release tests.
 thread_sanitizer_tests+=(-E
   '^DaemonMemoryTest|(BrokenCommit|BrokenDependentRead|MemberFault|Starvation|TimedOutCommit)Test')
-sanitizer_labels='damage|direct|fuse|go_cache|http|image|library|preload|remote|replication'
+sanitizer_labels='damage|direct|fuse|go_cache|grpc|http|image|library|preload|remote|replication'
 simulator_labels='replication_simulation|simulation'
 
 configure_release() {

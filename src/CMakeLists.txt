@@ -16,13 +16,15 @@ file(GLOB_RECURSE command_sources CONFIGURE_DEPENDS cli/*.cc)
 # Every other directory: the mount, the server and the logic of the commands.
 file(GLOB_RECURSE service_sources CONFIGURE_DEPENDS */*.cc)
 file(GLOB_RECURSE preload_sources CONFIGURE_DEPENDS frontend/run/preload/*.cc)
-list(REMOVE_ITEM service_sources ${library_sources} ${command_sources} ${preload_sources})
+file(GLOB grpc_module_sources CONFIGURE_DEPENDS frontend/grpc/transport/module/*.cc)
+list(REMOVE_ITEM service_sources ${library_sources} ${command_sources} ${preload_sources}
+                                 ${grpc_module_sources})
 add_library(poolfs_services STATIC ${service_sources})
 target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json PkgConfig::uring
                                              PkgConfig::prometheus
                                              OpenSSL::SSL blake3)
 target_include_directories(poolfs_services SYSTEM PUBLIC ${PROTOZERO_INCLUDE_DIRECTORY})
-target_link_libraries(poolfs_services PRIVATE Boost::headers PkgConfig::archive)
+target_link_libraries(poolfs_services PRIVATE Boost::headers PkgConfig::archive PkgConfig::zstd)
 
 add_executable(poolfs_cli ${command_sources})
 set_source_files_properties(daemon/gateway_daemon.cc daemon/mount_daemon.cc metrics/metrics_endpoint.cc
@@ -36,3 +38,4 @@ set_target_properties(poolfs_cli PROPERTIES OUTPUT_NAME poolfs BUILD_RPATH "$ORI
                                             RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_subdirectory(frontend/run/preload)
+add_subdirectory(frontend/grpc/transport/module)

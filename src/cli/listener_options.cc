@@ -44,6 +44,21 @@ void add_http_options(CLI::App& command, http::Options& options, http::Options& 
                       "than this. 0s never refuses");
 }
 
+void add_grpc_options(CLI::App& command, rpc::Options& options) {
+  CLI::Option* listen =
+      command
+          .add_option("--grpc-listen", options.listen_address,
+                      "Serve the cache trees through the Remote Execution API. An instance name is "
+                      "a path from the root of the pool. --http-user, --http-read-only and "
+                      "--http-idle-timeout apply too")
+          ->type_name("HOST:PORT");
+  command
+      .add_option("--grpc-token-file", options.token_file,
+                  "File with a secret for gRPC clients (default: that of --http-token-file)")
+      ->type_name("FILE")
+      ->needs(listen);
+}
+
 void add_access_options(CLI::App& command, AccessOptions& options) {
   CLI::Option* certificate =
       command

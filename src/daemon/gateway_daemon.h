@@ -1,7 +1,9 @@
-// The process behind `poolfs gateway`: a host that serves cache trees over HTTP, without a mount.
+// The process behind `poolfs gateway`: a host that serves cache trees to build tools, without a
+// mount.
 #pragma once
 
 #include "frontend/access/options.h"
+#include "frontend/grpc/options.h"
 #include "frontend/http/options.h"
 #include "poolfs/open_pool.h"
 
@@ -11,6 +13,7 @@ struct GatewayOptions {
   AccessOptions access_options;
   http::Options http_options;
   http::Options read_only_http_options;
+  rpc::Options grpc_options;
   uint64_t content_cache_size = uint64_t{512} << 20;
   std::string metrics_address;  // Empty serves no metrics.
   // Bounds the wait for the requests in progress after a termination signal.

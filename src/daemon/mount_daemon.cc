@@ -10,14 +10,13 @@
 namespace poolfs {
 namespace {
 
-Result<std::vector<http::Listener>> open_http_listeners(const MountDaemonOptions& daemon_options,
-                                                        const std::filesystem::path& mount_point,
-                                                        AccessServices& access) {
+http::Options make_listener_options(const MountDaemonOptions& daemon_options,
+                                    const std::filesystem::path& mount_point) {
   http::Options options = daemon_options.http_options;
   options.mount_point = mount_point;
   options.should_allow_other = daemon_options.mount_options.should_allow_other;
   options.is_read_only |= daemon_options.mount_options.is_read_only;
-  return http::open_listeners(options, daemon_options.read_only_http_options, access);
+  return options;
 }
 
 }  // namespace
@@ -41,12 +40,14 @@ Result<void> MountDaemon::wait_for_end() {
     MetricsEndpoint* metrics = monitor_->get_endpoint();
     if (metrics != nullptr) metrics->stop_accepting();
     for (const auto& server : http_servers_) server->stop_accepting();
+    if (grpc_server_) grpc_server_->stop_accepting();
     spdlog::info("replaced on {:?}; serving the remaining bind mounts and HTTP connections",
                  mount_point_.native());
     session_->wait_for_end(termination_event.get());
     if (!wait_for_event(termination_event, {})) end_fuse_session();
     while (!wait_for_event(termination_event, std::chrono::seconds(1)) &&
            (http_statistics_.connection_count > 0 ||
+            (grpc_server_ && !grpc_server_->is_drained()) ||
             (metrics != nullptr && metrics->has_connections()))) {
     }
   }
@@ -65,7 +66,14 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
                      ? predecessor->get_mount_point()
                      : TRY(fuse::prepare_mount_point(options_.mount_point, options_.mount_options));
   access_ = TRY(AccessServices::open(options_.access_options));
-  auto http_listeners = TRY(open_http_listeners(options_, mount_point_, *access_));
+  const http::Options listener_options = make_listener_options(options_, mount_point_);
+  auto http_listeners =
+      TRY(http::open_listeners(listener_options, options_.read_only_http_options, *access_));
+  auto grpc_listener = TRY(rpc::Listener::open(options_.grpc_options, listener_options,
+                                               options_.read_only_http_options, *access_));
+  if (http_listeners.empty() && !grpc_listener && !listener_options.remote_user.empty())
+    return make_error(
+        EINVAL, "--http-user requires --http-listen, --http-read-only-listen or --grpc-listen");
   // After the listeners, since one that is opened read-only would stay so after `remount,rw`.
   if (predecessor) predecessor->add_restrictions(options_.mount_options);
   // Each step of the startup may wait for a memory server.
@@ -91,11 +99,11 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
     TRY(predecessor->check_restrictions_unchanged());
     TRY(run_without_propagation(mount_point_, predecessor->get_mount_id(), [&]() -> Result<void> {
       TRY(mount_->attach_beneath());
-      TRY(start_http_servers(std::move(http_listeners)));
+      TRY(start_cache_servers(std::move(http_listeners), std::move(grpc_listener)));
       return predecessor->retire_daemon(options_.replace_timeout);
     }));
   } else {
-    TRY(start_http_servers(std::move(http_listeners)));
+    TRY(start_cache_servers(std::move(http_listeners), std::move(grpc_listener)));
   }
   spdlog::info("mounted {:?} on {:?} as host {}, over {}", pool_location, mount_point_.native(),
                file_system_->get_host_index(), transport);
@@ -136,12 +144,17 @@ void MountDaemon::end_fuse_session() {
   pool_handler_.reset();
 }
 
-Result<void> MountDaemon::start_http_servers(std::vector<http::Listener> listeners) {
+Result<void> MountDaemon::start_cache_servers(std::vector<http::Listener> listeners,
+                                              std::optional<rpc::Listener> grpc_listener) {
   for (http::Listener& listener : listeners) {
     http_servers_.push_back(
         TRY(http::Server::start(std::move(listener), *file_system_, http_statistics_)));
   }
   if (!http_servers_.empty()) monitor_->add_metric_sources(http_statistics_.make_metric_sources());
+  if (!grpc_listener) return {};
+  monitor_->add_metric_sources(grpc_statistics_.make_metric_sources());
+  grpc_server_ =
+      TRY(rpc::Server::start(std::move(*grpc_listener), *file_system_, grpc_statistics_));
   return {};
 }
 

@@ -9,6 +9,7 @@
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/session/kernel_session.h"
 #include "frontend/fuse/timed_handler.h"
+#include "frontend/grpc/server.h"
 #include "frontend/http/server.h"
 #include "frontend/run/server/control_service.h"
 #include "metrics/mount_monitor.h"
@@ -26,6 +27,7 @@ struct MountDaemonOptions {
   std::string metrics_address;
   http::Options http_options;
   http::Options read_only_http_options;
+  rpc::Options grpc_options;
   AccessOptions access_options;
 };
 
@@ -45,12 +47,14 @@ class MountDaemon {
   Result<void> start_components(const std::string& pool_location, const PoolOptions& pool_options);
   Result<void> start_fuse_session(const Attributes& root);
   void end_fuse_session();
-  Result<void> start_http_servers(std::vector<http::Listener> listeners);
+  Result<void> start_cache_servers(std::vector<http::Listener> listeners,
+                                   std::optional<rpc::Listener> grpc_listener);
 
   MountDaemonOptions options_;
   std::filesystem::path mount_point_;
   // In the order of startup. Each may refer to earlier ones, and so ends before them.
   http::Statistics http_statistics_;
+  rpc::Statistics grpc_statistics_;
   std::unique_ptr<AccessServices> access_;
   std::unique_ptr<FileSystem> file_system_;
   std::jthread token_poller_;
@@ -65,6 +69,7 @@ class MountDaemon {
   std::optional<fuse::TimedHandler> timed_handler_;
   std::unique_ptr<fuse::KernelSession> session_;
   std::vector<std::unique_ptr<http::Server>> http_servers_;
+  std::unique_ptr<rpc::Server> grpc_server_;
 };
 
 }  // namespace poolfs

@@ -219,14 +219,16 @@ void add_check_options(CLI::App& command, bench::Workload& workload) {
 void define_bench(CLI::App& program) {
   auto arguments = std::make_shared<BenchArguments>();
   CLI::App& command = add_command(
-      program, "bench", "Run and verify a build cache workload on any file system or HTTP cache",
+      program, "bench",
+      "Run and verify a build cache workload on any file system, HTTP cache or gRPC cache",
       "poolfs bench /dev/shm/farm/host*/ --peak --duration 60s --fill 90 --prefill\n"
       "poolfs bench http://127.0.0.1:7470/cache --machine 0/48 --start-at $T --output 0.json\n"
       "poolfs bench --merge *.json --timeline");
   command
       .add_option("DIR", arguments->workload.directories,
                   "The same directory as each host sees it, such as the mount points of one pool. "
-                  "Or an http:// URL, or comma-separated URLs over which the names are hashed")
+                  "Or an http:// URL, or comma-separated URLs over which the names are hashed. Or "
+                  "grpc://HOST:PORT/INSTANCE, from which nothing is removed")
       ->required();
   command
       .add_option("--http-token-file", arguments->token_file, "File with the URLs' Bearer token")

@@ -12,14 +12,16 @@ struct GatewayArguments {
 void define_gateway(CLI::App& program) {
   auto arguments = std::make_shared<GatewayArguments>();
   GatewayOptions& options = arguments->gateway;
-  CLI::App& command = add_command(
-      program, "gateway",
-      "Join a pool as a host, and serve its cache trees over HTTP. Needs no mount, root or "
-      "/dev/fuse, and runs in the foreground",
-      "poolfs gateway tcp://server:7468 --token-file /etc/poolfs/token --http-listen "
-      "127.0.0.1:7470");
+  CLI::App& command =
+      add_command(program, "gateway",
+                  "Join a pool as a host, and serve its cache trees over HTTP and gRPC. Needs no "
+                  "mount, root or "
+                  "/dev/fuse, and runs in the foreground",
+                  "poolfs gateway tcp://server:7468 --token-file /etc/poolfs/token --http-listen "
+                  "127.0.0.1:7470");
   add_pool_arguments(command, arguments->pool);
   add_http_options(command, options.http_options, options.read_only_http_options);
+  add_grpc_options(command, options.grpc_options);
   add_access_options(command, options.access_options);
   command.add_flag("--allow-other", options.http_options.should_allow_other,
                    "Serve the other users of this machine too, subject to file permissions");

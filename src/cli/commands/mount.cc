@@ -151,6 +151,7 @@ void define_mount(CLI::App& program) {
   add_reconnect_timeout_option(command, arguments->pool.options);
   add_http_options(command, arguments->daemon.http_options,
                    arguments->daemon.read_only_http_options);
+  add_grpc_options(command, arguments->daemon.grpc_options);
   add_access_options(command, arguments->daemon.access_options);
   add_metrics_option(command, arguments->daemon.metrics_address);
   set_action(command, [arguments] {

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "cli/command.h"
+#include "common/os/module_path.h"
 #include "common/os/mount_info.h"
 #include "frontend/run/preload/confinement.h"
 #include "frontend/run/preload/mounts/mount_filter.h"
@@ -14,17 +15,10 @@ namespace {
 constexpr int kExitNotExecutable = 126;
 constexpr int kExitNotFound = 127;
 
-// A build directory and a bundle have the library in lib/.
 Result<std::string> find_library() {
-  const auto directory = std::filesystem::read_symlink("/proc/self/exe").parent_path();
-  std::string path;
-  for (const char* subdirectory : {"lib", POOLFS_INSTALLED_MODULE_DIRECTORY}) {
-    path = (directory / subdirectory / "libpoolfs-preload.so").lexically_normal();
-    if (access(path.c_str(), R_OK) != 0) continue;
-    if (path.find_first_of(" :") == std::string::npos) return path;
-    return make_error(EINVAL, "{}: LD_PRELOAD cannot hold a path with a space or a colon", path);
-  }
-  return make_system_error(path);
+  std::string path = TRY(find_module_path("libpoolfs-preload.so"));
+  if (path.find_first_of(" :") == std::string::npos) return path;
+  return make_error(EINVAL, "{}: LD_PRELOAD cannot hold a path with a space or a colon", path);
 }
 
 std::string list_mount_points() {

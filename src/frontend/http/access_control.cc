@@ -3,7 +3,6 @@
 #include <arpa/inet.h>
 #include <strings.h>
 
-#include "common/net/local_peer.h"
 #include "frontend/http/users.h"
 
 namespace poolfs::http {
@@ -52,18 +51,7 @@ Result<void> AccessControl::check_host(const RequestHead& head) const {
 }
 
 Result<Caller> AccessControl::identify_peer(int socket) const {
-  auto [peer, local, is_peer_local] = TRY(get_connection_addresses(socket));
-  // The address decides first, since a local client can close its socket before the query.
-  if (!is_peer_local) return remote_caller_;
-  const uid_t owner = TRY(find_socket_owner(peer, local));
-  // After a reset, the two addresses may belong to a new connection of another user.
-  if (getpeername(socket, peer.get_pointer(), &peer.size) != 0) {
-    return make_system_error("cannot identify the peer");
-  }
-  return find_local_caller(options_, owner, [peer = peer, local = local, owner](uint32_t gid) {
-    const Result<uint64_t> inode = search_socket_inode(peer, local);
-    return inode && is_socket_open_without_group(*inode, owner, gid);
-  });
+  return http::identify_peer(options_, remote_caller_, socket);
 }
 
 }  // namespace poolfs::http

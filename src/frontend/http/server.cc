@@ -78,8 +78,6 @@ Result<std::vector<Listener>> open_listeners(const Options& options, Options rea
     second_options.max_connection_count /= 2;
     listeners.push_back(TRY(Listener::open(std::move(second_options), services)));
   }
-  if (listeners.empty() && !options.remote_user.empty())
-    return make_error(EINVAL, "--http-user requires --http-listen or --http-read-only-listen");
   if (listeners.size() == 2 &&
       listeners[0].access_control.admits_changes_from(listeners[1].access_control)) {
     return make_error(EINVAL,

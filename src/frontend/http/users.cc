@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/caller.h"
+#include "common/net/local_peer.h"
 #include "frontend/caller/thread_status.h"
 
 namespace poolfs::http {
@@ -115,6 +116,21 @@ Result<Caller> find_local_caller(const Options& options, uid_t uid,
     }
   }
   return caller;
+}
+
+Result<Caller> identify_peer(const Options& options, const Caller& remote_caller, int socket) {
+  auto [peer, local, is_peer_local] = TRY(get_connection_addresses(socket));
+  // The address decides first, since a local client can close its socket before the query.
+  if (!is_peer_local) return remote_caller;
+  const uid_t owner = TRY(find_socket_owner(peer, local));
+  // After a reset, the two addresses may belong to a new connection of another user.
+  if (getpeername(socket, peer.get_pointer(), &peer.size) != 0) {
+    return make_system_error("cannot identify the peer");
+  }
+  return find_local_caller(options, owner, [peer = peer, local = local, owner](uint32_t gid) {
+    const Result<uint64_t> inode = search_socket_inode(peer, local);
+    return inode && is_socket_open_without_group(*inode, owner, gid);
+  });
 }
 
 }  // namespace poolfs::http

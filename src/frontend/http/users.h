@@ -9,6 +9,8 @@
 namespace poolfs::http {
 
 Result<Caller> find_remote_caller(const Options& options);
+// A client on this machine acts as the user of its socket, even if it has a token.
+Result<Caller> identify_peer(const Options& options, const Caller& remote_caller, int socket);
 // Fails with EACCES unless a process of `uid` could enter the mount.
 Result<Caller> find_local_caller(const Options& options, uid_t uid,
                                  std::function<bool(uint32_t)> lacks_group);

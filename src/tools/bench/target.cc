@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "common/net/http_connection.h"
+#include "frontend/grpc/client/cache_client.h"
 
 namespace poolfs::bench {
 namespace {
@@ -92,11 +93,58 @@ class HttpTarget final : public Target {
   std::vector<http::ClientConnection> shards_;
 };
 
+// An entry is an action result and its blob, so a store and a hit each take two calls.
+class GrpcTarget final : public Target {
+ public:
+  GrpcTarget(std::string url, const std::string& token)
+      : url_(std::move(url)), authorization_(token.empty() ? "" : "Bearer " + token) {}
+
+  // The gRPC library must start after the fork. The next operation reports a failure to connect.
+  Result<void> open_root(const std::string& /*required_name*/) override {
+    client_ = TRY(rpc::CacheClient::open(url_, {.authorization = authorization_}));
+    std::ignore = client_.query_capabilities();
+    return {};
+  }
+
+  Result<void> store_entry(const Entry& entry, Operation /*operation*/,
+                           const EntryName& /*temporary_name*/) override {
+    const EntryFile& file = entry.front();
+    return client_.store_entry(
+        file.path, {reinterpret_cast<const char*>(file.content.data()), file.content.size()});
+  }
+
+  Result<void> fetch_entry(Entry& entry) override {
+    EntryFile& file = entry.front();
+    const std::string content = TRY(client_.fetch_entry(file.path));
+    file.content = file.content.first(std::min(content.size(), file.content.size()));
+    std::memcpy(file.content.data(), content.data(), file.content.size());
+    file.is_fetched = true;
+    return {};
+  }
+
+  Result<void> probe_entry(Entry& entry) override { return fetch_entry(entry); }
+  bool has_file(const std::string& path) override { return client_.fetch_entry(path).has_value(); }
+  Result<void> remove_file(const std::string& path) override {
+    return make_error(ENOTSUP, "{}: gRPC cannot remove an entry", path);
+  }
+
+ private:
+  const std::string url_;
+  const std::string authorization_;
+  rpc::CacheClient client_;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<Target>> make_target(const std::string& location, const Workload& workload,
                                             const AccessPattern& pattern) {
-  if (!http::Url::is_url(location)) return std::make_unique<DirectoryTarget>(location, pattern);
+  const bool is_grpc = rpc::CacheClient::is_url(location);
+  if (!is_grpc && workload.has_grpc_target() && !workload.are_directories_separate) {
+    return make_error(EINVAL, "gRPC URLs have other names for the objects than {}; use --separate",
+                      location);
+  }
+  if (!is_grpc && !http::Url::is_url(location))
+    return std::make_unique<DirectoryTarget>(location, pattern);
   if (workload.pattern != Workload().pattern) {
     return make_error(EINVAL, "--pattern {} selects system calls, and needs a directory, not {}",
                       workload.pattern, location);
@@ -104,6 +152,7 @@ Result<std::unique_ptr<Target>> make_target(const std::string& location, const W
   if (workload.fill_percent != 0) {
     return make_error(EINVAL, "--fill needs a directory, not {}; use --working-set", location);
   }
+  if (is_grpc) return std::make_unique<GrpcTarget>(location, workload.http_token);
   std::vector<http::ClientConnection> shards;
   std::istringstream urls(location);
   for (std::string url; std::getline(urls >> std::ws, url, ',');) {

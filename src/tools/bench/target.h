@@ -1,4 +1,4 @@
-// One client's access to the cache under test: through a directory, or over HTTP.
+// One client's access to the cache under test: through a directory, over HTTP or over gRPC.
 #pragma once
 
 #include <memory>
@@ -26,7 +26,8 @@ class Target {
   virtual Result<void> remove_file(const std::string& path) = 0;
 };
 
-// `location` is a directory, or comma-separated URLs over which the paths are hashed. Does no I/O.
+// `location` is a directory, a gRPC URL, or comma-separated HTTP URLs over which the paths are
+// hashed. Does no I/O.
 Result<std::unique_ptr<Target>> make_target(const std::string& location, const Workload& workload,
                                             const AccessPattern& pattern);
 

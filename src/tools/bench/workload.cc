@@ -6,6 +6,8 @@
 #include <numeric>
 #include <sstream>
 
+#include "frontend/grpc/client/cache_client.h"
+
 namespace poolfs::bench {
 
 Result<OperationMix> parse_operation_mix(std::string_view text) {
@@ -29,6 +31,10 @@ Result<OperationMix> parse_operation_mix(std::string_view text) {
     return make_error(EINVAL, "'{}' gives no operation a positive weight", text);
   }
   return mix;
+}
+
+bool Workload::has_grpc_target() const {
+  return std::ranges::any_of(directories, rpc::CacheClient::is_url);
 }
 
 }  // namespace poolfs::bench

@@ -78,7 +78,11 @@ struct Workload {
   bool should_ignore_content = false;
 
   // Other machines could not tell an evicted object from a lost one.
-  bool should_evict() const { return !has_external_eviction && machine_count == 1; }
+  // gRPC has no method that removes an entry.
+  bool should_evict() const {
+    return !has_external_eviction && machine_count == 1 && !has_grpc_target();
+  }
+  bool has_grpc_target() const;
 };
 
 }  // namespace poolfs::bench

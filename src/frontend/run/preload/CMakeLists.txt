@@ -18,5 +18,8 @@ include(GNUInstallDirs)
 install(TARGETS poolfs_preload DESTINATION ${CMAKE_INSTALL_LIBDIR}/poolfs)
 file(RELATIVE_PATH module_directory ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR}/poolfs)
 target_compile_definitions(poolfs_cli PRIVATE POOLFS_INSTALLED_MODULE_DIRECTORY="${module_directory}")
+set_source_files_properties(${PROJECT_SOURCE_DIR}/src/frontend/grpc/transport/load_module.cc
+  TARGET_DIRECTORY poolfs_services
+  PROPERTIES COMPILE_DEFINITIONS POOLFS_INSTALLED_MODULE_DIRECTORY="${module_directory}")
 target_sources(poolfs_cli PRIVATE confinement.cc)
 add_dependencies(poolfs_cli poolfs_preload)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "common/result.h"
+#include "poolfs/types.h"
+
+namespace poolfs::rpc {
+
+// The user of each connection. The gRPC library owns the sockets, and reports neither their end nor
+// more than the peer's address of a call. Thread-safe.
+//
+// Invariant: an entry stays while its socket is open, and so while it has calls. So a call never
+// gets the user of a later connection from the same address.
+class PeerTable {
+ public:
+  explicit PeerTable(size_t max_count) : max_count_(max_count) {}
+
+  // Returns false if the table is full, or if an open socket has that `name`.
+  bool add_peer(const std::string& name, int socket, Result<Caller> caller);
+  Result<Caller> find_caller(const std::string& name);
+  // Ends every connection. The library would first wait for its client to read what is pending.
+  void shut_down_sockets();
+
+ private:
+  struct Peer {
+    bool is_open() const;
+
+    int socket;
+    uint64_t cookie;  // SO_COOKIE, which is never reused.
+    Result<Caller> caller;
+  };
+
+  const size_t max_count_;
+  std::mutex mutex_;
+  std::map<std::string, Peer> peers_;
+};
+
+}  // namespace poolfs::rpc

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <grpcpp/support/byte_buffer.h>
+
+#include "frontend/grpc/transport/transport.h"
+
+namespace poolfs::rpc {
+
+std::unique_ptr<ServerTransport> start_server(TransportOptions options);
+std::unique_ptr<Channel> open_channel(const ChannelOptions& options);
+
+// Takes the bytes without a copy.
+grpc::ByteBuffer make_buffer(std::string message);
+void copy_buffer(const grpc::ByteBuffer& buffer, std::string& message);
+
+}  // namespace poolfs::rpc
