@@ -6,6 +6,8 @@ target_link_libraries(poolfs_fault_library PUBLIC poolfs_test_support PkgConfig:
 add_executable(poolfs_fault main.cc)
 target_link_libraries(poolfs_fault PRIVATE poolfs_fault_library CLI11::CLI11)
 add_dependencies(poolfs_fault poolfs_cli)
+# A program looks for the gRPC module beside itself.
+file(CREATE_LINK ${PROJECT_BINARY_DIR}/lib ${CMAKE_CURRENT_BINARY_DIR}/lib SYMBOLIC)
 
 poolfs_add_test(fault_checker_test SOURCES checker_test.cc linearizability_test.cc
                 LIBRARIES poolfs_fault_library)
@@ -55,6 +57,10 @@ foreach(transport mmap tcp)
 endforeach()
 add_fault_scenario(server-faults tcp_replicas=2 --servers 2 ${small_cluster} --seconds 8)
 add_fault_scenario(outage tcp_cache-tree --servers 2 ${small_cluster} --seconds 1)
+
+add_fault_scenario(random-faults mmap_cache-tree_grpc ${small_cluster} --seconds 8)
+add_fault_scenario(server-faults tcp_cache-tree_grpc_replicas=2 --servers 2 ${small_cluster} --seconds 8)
+add_fault_scenario(outage tcp_cache-tree_grpc --servers 2 ${small_cluster} --seconds 1)
 
 foreach(schedule host-network server-network replica-network replica-replacement)
   poolfs_add_script_test(MachineFaults.${schedule}

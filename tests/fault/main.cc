@@ -115,8 +115,10 @@ void define_run(CLI::App& program, Arguments& arguments) {
   run.add_flag("--pin", options.should_pin, "Pin every second directory of the workload");
   run.add_flag("--preload", options.should_preload,
                "Start three of four clients with `poolfs run`");
-  run.add_flag("--cache-tree", options.should_use_cache_tree,
-               "Work in a cache tree, through the mounts and over HTTP");
+  CLI::Option* cache_tree = run.add_flag("--cache-tree", options.should_use_cache_tree,
+                                         "Work in a cache tree, through the mounts and over HTTP");
+  run.add_flag("--grpc", options.should_use_grpc, "Also store and fetch action results over gRPC")
+      ->needs(cache_tree);
   run.add_option("--mount-option", options.mount_options, "Option for each `poolfs mount`");
   run.add_option("--history", options.history_directory, "Keep the history in this new directory")
       ->check(CLI::NonexistentPath);

@@ -13,6 +13,10 @@ namespace {
 const char* get_job_name(const Event& event) {
   if (event.client >= kFirstScriptedClient) return nullptr;
   if (event.kind == EventKind::kExchange) return nullptr;
+  if (event.result == 0 && event.object >= kFirstGrpcKey) {
+    if (event.kind == EventKind::kPut) return "grpc-put";
+    if (event.kind == EventKind::kGet) return "grpc-get";
+  }
   if (event.result == 0 && (event.kind == EventKind::kPut || event.kind == EventKind::kGet ||
                             event.kind == EventKind::kLock)) {
     return get_kind_name(event.kind);

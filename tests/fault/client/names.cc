@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <cinttypes>
 
+#include "frontend/grpc/client/cache_client.h"
+
 namespace poolfs::fault {
 namespace {
 
@@ -34,6 +36,8 @@ Event parse_name(const Parameters& parameters, uint32_t directory, const std::st
 std::string get_directory_path(uint32_t directory) { return fmt::format("hot{}", directory); }
 
 std::string get_key_path(const Parameters& parameters, uint32_t key) {
+  if (key >= kFirstGrpcKey)
+    return "ac/" + rpc::CacheClient::compute_action_hash(std::to_string(key));
   if (key == kExchangedKey || key == kRecreatedKey)
     return fmt::format("outer{0}/inner/key{0}", key);
   return fmt::format("{}/key{}",

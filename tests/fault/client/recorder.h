@@ -12,8 +12,8 @@ struct ClientIdentity {
   uint16_t host = 0;
   uint16_t client = 0;        // Unique in the history.
   std::string clock_address;  // See Clock.
-  // Holds the URL of the mount's HTTP listener. While it is missing, the client opens no
-  // connection.
+  // Holds the URL of the mount's HTTP listener, and optionally that of its gRPC listener. While it
+  // is missing, the client opens no connection.
   std::filesystem::path http_url_file{};
 };
 

@@ -84,6 +84,7 @@ void Session::disconnect() {
   root_.reset();
   held_file_.reset();
   http_client_.reset();
+  grpc_client_.reset();
 }
 
 void Session::reconnect() {

@@ -7,6 +7,7 @@
 #include "../../http/http_client.h"
 #include "client/content.h"
 #include "client/recorder.h"
+#include "frontend/grpc/client/cache_client.h"
 #include "history/history.h"
 
 namespace poolfs::fault {
@@ -61,6 +62,12 @@ class Session {
   int get_key(uint32_t key);
   int delete_key(uint32_t key);
 
+  // Each of the three calls below requires that this has just returned true.
+  bool find_grpc_listener();
+  int store_action(uint32_t key, uint32_t size);
+  void abandon_blob(uint32_t key, uint32_t size);
+  int fetch_action(uint32_t key);
+
   // These change the directories of kExchangedKey and of kRecreatedKey. One session at a time.
   int exchange_directory();
   int recreate_directories();
@@ -73,6 +80,7 @@ class Session {
                   const std::vector<Event>* entries = nullptr);
   // Records `exchange`, which returns an errno and throws if its connection fails.
   int record_http_call(Event& event, const std::function<int(test::HttpClient&)>& exchange);
+  int record_grpc_call(Event& event, const std::function<Result<void>()>& exchange);
   int stage_file(Event& event, uint32_t size);
   void discard_temporary_file();
   int probe_generation(uint32_t token, Value generation);
@@ -84,6 +92,7 @@ class Session {
   std::filesystem::path http_url_file_;
   std::string http_url_;
   std::optional<test::HttpClient> http_client_;
+  std::optional<rpc::CacheClient> grpc_client_;
   Parameters parameters_;
   Recorder recorder_;
   std::mt19937_64 random_;

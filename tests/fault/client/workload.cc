@@ -22,11 +22,16 @@ class Workload {
     static constexpr std::array kCommitKinds = {EventKind::kRename, EventKind::kRenameNoReplace,
                                                 EventKind::kLink};
     const auto size = static_cast<uint32_t>(std::clamp<double>(sizes_(random_), 8, kMaxObjectSize));
+    if (should_use_grpc()) return store_action(size / 8 * 8);
     if (should_use_http()) return put_key(size);
     session_.publish_key(draw_key(), size / 8 * 8, kCommitKinds.at(commit_kinds_(random_)));
   }
 
   void fetch_key() {
+    if (should_use_grpc()) {
+      session_.fetch_action(draw_grpc_key());
+      return;
+    }
     const uint32_t key =
         parameters_.is_cache_tree && draw_below(10) == 0 ? kExchangedKey : draw_key();
     if (should_use_http()) {
@@ -37,7 +42,10 @@ class Workload {
   }
 
   void evict_key() {
-    should_use_http() ? session_.delete_key(draw_key()) : session_.evict_key(draw_key());
+    const bool is_grpc_key = should_use_grpc();
+    const bool is_http = should_use_http();
+    const uint32_t key = is_grpc_key ? draw_grpc_key() : draw_key();
+    is_http ? session_.delete_key(key) : session_.evict_key(key);
   }
   void reread_file() { session_.reread_held_file(); }
   void write_block() { session_.write_block(draw_below(parameters_.block_count)); }
@@ -63,6 +71,15 @@ class Workload {
     return parameters_.is_cache_tree && draw_below(10) == 0 ? kRecreatedKey : keys_(random_);
   }
   bool should_use_http() { return draw_below(3) == 0 && session_.find_http_listener(); }
+
+  // Draws nothing without a listener.
+  bool should_use_grpc() { return session_.find_grpc_listener() && draw_below(4) == 0; }
+  uint32_t draw_grpc_key() { return kFirstGrpcKey + draw_below(kGrpcKeyCount); }
+
+  void store_action(uint32_t size) {
+    if (draw_below(8) == 0) return session_.abandon_blob(draw_grpc_key(), size);
+    session_.store_action(draw_grpc_key(), size);
+  }
 
   void put_key(uint32_t size) {
     // The listener streams a body of more than 1 MiB.

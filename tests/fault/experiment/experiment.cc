@@ -30,6 +30,7 @@ TestClusterOptions make_cluster_options(const ExperimentOptions& options, const 
                                   setup.parameters.reconnect_timeout_seconds));
   if (options.should_use_cache_tree)
     arguments.emplace_back("--mount-option=--http-listen=127.0.0.1:0");
+  if (options.should_use_grpc) arguments.emplace_back("--mount-option=--grpc-listen=127.0.0.1:0");
   for (const std::string& option : options.mount_options)
     arguments.push_back("--mount-option=" + option);
   return {.host_count = options.host_count,
@@ -116,8 +117,10 @@ std::filesystem::path Experiment::get_host_file(int host, const char* extension)
 
 void Experiment::save_http_url(int host, size_t log_offset) const {
   const auto read_log = [&] { return read_file(get_host_file(host, ".log")).substr(log_offset); };
-  std::ofstream(get_host_file(host, ".url"))
-      << wait_for_match(read_log, "serving cache trees on (\\S+)\n");
+  std::string urls = wait_for_match(read_log, "serving cache trees on (\\S+)\n");
+  if (options_.should_use_grpc)
+    urls += ' ' + wait_for_match(read_log, "Remote Execution API on (\\S+)\n");
+  std::ofstream(get_host_file(host, ".url")) << urls;
 }
 
 ClientIdentity Experiment::create_identity(int host) {

@@ -19,6 +19,7 @@ struct ExperimentOptions {
   bool should_pin = false;  // Pins every second directory, so renames also cross between the kinds.
   bool should_preload = false;  // Only the second client of every second host then uses FUSE.
   bool should_use_cache_tree = false;  // A third of the jobs on keys then use HTTP.
+  bool should_use_grpc = false;  // In a cache tree. A quarter of the jobs on keys then use gRPC.
   std::vector<std::string> mount_options;
   std::filesystem::path history_directory;
 };

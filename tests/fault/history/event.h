@@ -27,6 +27,9 @@ inline constexpr Time kLockGracePeriod = 30 * kSecond;
 // In a cache tree, each of these keys has two directories of its own, which kernels cache.
 inline constexpr uint32_t kExchangedKey = 1'000'000'000;      // Changed only by kExchange.
 inline constexpr uint32_t kRecreatedKey = kExchangedKey + 1;  // See kRecreate.
+// Each of these keys is an action result with one blob. Only its removal does not use gRPC.
+inline constexpr uint32_t kFirstGrpcKey = kRecreatedKey + 1;
+inline constexpr uint32_t kGrpcKeyCount = 8;
 
 // The clients share four kinds of objects:
 // - A key is a cache entry, published from a temporary file by rename or link.
@@ -41,11 +44,11 @@ enum class EventKind : uint16_t {
   kRename,           // rename of the temporary file of `value` to key `object`.
   kRenameNoReplace,  // The same with RENAME_NOREPLACE.
   kLink,             // The same with link.
-  kPut,              // HTTP PUT of `value` to key `object`.
+  kPut,              // HTTP PUT, or store over gRPC, of `value` to key `object`.
   kExchange,    // RENAME_EXCHANGE of the outer directory of key `object` with one that has `value`.
   kRecreate,    // rmdir, and then mkdir, of both directories of key `object`.
   kAbortedPut,  // HTTP PUT whose connection the client closes before the end of the body.
-  kGet,         // kFetch over HTTP.
+  kGet,         // kFetch over HTTP or gRPC.
   kDelete,      // kEvict over HTTP.
   kDiscard,     // unlink of the temporary file. `size` and `checksum` were read just before.
   kFetch,       // open and read of key `object`. `value` is the first 8 bytes.
