@@ -24,7 +24,7 @@ target_link_libraries(poolfs_services PUBLIC poolfs nlohmann_json::nlohmann_json
                                              PkgConfig::prometheus
                                              OpenSSL::SSL blake3)
 target_include_directories(poolfs_services SYSTEM PUBLIC ${PROTOZERO_INCLUDE_DIRECTORY})
-target_link_libraries(poolfs_services PRIVATE Boost::headers PkgConfig::archive PkgConfig::zstd)
+target_link_libraries(poolfs_services PRIVATE Boost::headers PkgConfig::archive PkgConfig::zlib PkgConfig::zstd)
 
 add_executable(poolfs_cli ${command_sources})
 set_source_files_properties(daemon/gateway_daemon.cc daemon/mount_daemon.cc metrics/metrics_endpoint.cc

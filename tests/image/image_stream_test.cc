@@ -211,6 +211,23 @@ TEST_F(ImageStreamTest, TruncatedStreamIsRefused) {
   }
 }
 
+// The padding puts the trailer far beyond the end-of-archive marker.
+TEST_F(ImageStreamTest, CompressedStreamWithAWrongOrMissingTrailerIsRefused) {
+  run_script("mkdir source; seq 300 >source/file; tar -cf plain -b 4096 -C source .");
+  const std::filesystem::path path = directory_.get_path() / "archive";
+  for (const char* compressor : {"gzip", "xz -0"}) {
+    run_script(fmt::format("head -c 700 plain | {0} >archive; tail -c +701 plain | {0} >>archive",
+                           compressor));
+    ASSERT_OK(describe_archive()) << compressor;
+    std::string bytes = read_file(path);
+    write_file(path, bytes.substr(0, bytes.size() - 4));
+    EXPECT_ERRNO(describe_archive(), EBADMSG) << compressor;
+    bytes[bytes.size() - 6] ^= 1;  // In the CRC of gzip, and in the stream footer of xz.
+    write_file(path, bytes);
+    EXPECT_ERRNO(describe_archive(), EBADMSG) << compressor;
+  }
+}
+
 TEST_F(ImageStreamTest, ErrorOfTheSinkEndsTheStream) {
   create_source_tree();
   size_t call_count = 0;

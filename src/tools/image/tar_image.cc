@@ -2,15 +2,26 @@
 
 #include <archive.h>
 #include <archive_entry.h>
-#include <unistd.h>
 
 #include "common/timestamp.h"
 #include "image/archive_tree.h"
+#include "tools/image/gzip_reader.h"
 
 namespace poolfs {
 namespace {
 
-constexpr size_t kReadSize = 256 << 10;
+using ArchiveHandle = std::unique_ptr<archive, int (*)(archive*)>;
+
+// An archive_read_callback, whose `context` is a GzipReader.
+la_ssize_t read_gzip_input(archive* reader, void* context, const void** bytes) {
+  const Result<std::span<const Bytef>> result = static_cast<GzipReader*>(context)->read_bytes();
+  if (!result) {
+    archive_set_error(reader, result.error().code, "%s", describe_error(result.error()).c_str());
+    return ARCHIVE_FATAL;
+  }
+  *bytes = result->data();
+  return std::ssize(*result);
+}
 
 tl::unexpected<Error> make_archive_error(archive* reader) {
   const char* cause = archive_error_string(reader);
@@ -83,35 +94,61 @@ Result<void> add_entry(archive* reader, archive_entry* header, std::string_view 
   return tree.add_inode(path, record);
 }
 
-// Reads the padding after the end-of-archive marker, so that the writer of a pipe gets no EPIPE.
-Result<void> discard_remaining_input(int descriptor) {
-  std::vector<std::byte> buffer(kReadSize);
+// The raw format passes the bytes on, so that they can be read beyond the end-of-archive marker.
+Result<void> open_decompressor(archive* decompressor, GzipReader& input) {
+  // The other filters of libarchive run external programs.
+  for (const auto add_support : {archive_read_support_format_raw, archive_read_support_filter_bzip2,
+                                 archive_read_support_filter_xz, archive_read_support_filter_zstd,
+                                 archive_read_support_filter_lz4}) {
+    if (add_support(decompressor) != ARCHIVE_OK) return make_archive_error(decompressor);
+  }
+  archive_entry* header = nullptr;
+  if (archive_read_open(decompressor, &input, nullptr, read_gzip_input, nullptr) != ARCHIVE_OK ||
+      archive_read_next_header(decompressor, &header) != ARCHIVE_OK) {
+    return make_archive_error(decompressor);
+  }
+  return {};
+}
+
+// An archive_read_callback, whose `context` is the decompressor.
+la_ssize_t read_decompressed_bytes(archive* reader, void* context, const void** bytes) {
+  auto* decompressor = static_cast<archive*>(context);
+  size_t size = 0;
+  la_int64_t offset = 0;
+  const int status = archive_read_data_block(decompressor, bytes, &size, &offset);
+  if (status == ARCHIVE_OK || status == ARCHIVE_EOF) return static_cast<la_ssize_t>(size);
+  archive_copy_error(reader, decompressor);
+  return ARCHIVE_FATAL;
+}
+
+// Verifies the trailer of a compressed stream, and spares the writer of a pipe an EPIPE.
+Result<void> read_remaining_input(archive* reader, archive* decompressor) {
   while (true) {
-    const ssize_t size = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()));
-    if (size < 0) return make_system_error("cannot read the tar stream");
+    const void* bytes = nullptr;
+    const la_ssize_t size = read_decompressed_bytes(reader, decompressor, &bytes);
+    if (size < 0) return make_archive_error(reader);
     if (size == 0) return {};
   }
 }
 
 Result<ImagePlan> read_entries(int descriptor, ImageStream& stream) {
-  const std::unique_ptr<archive, int (*)(archive*)> owner(archive_read_new(), archive_read_free);
+  GzipReader input(descriptor);
+  const ArchiveHandle decompressor(archive_read_new(), archive_read_free);
+  TRY(open_decompressor(decompressor.get(), input));
+  const ArchiveHandle owner(archive_read_new(), archive_read_free);
   archive* reader = owner.get();
-  // The other filters of libarchive run external programs.
-  for (const auto add_support :
-       {archive_read_support_format_tar, archive_read_support_filter_gzip,
-        archive_read_support_filter_bzip2, archive_read_support_filter_xz,
-        archive_read_support_filter_zstd, archive_read_support_filter_lz4}) {
-    if (add_support(reader) != ARCHIVE_OK) return make_archive_error(reader);
-  }
-  if (archive_read_open_fd(reader, descriptor, kReadSize) != ARCHIVE_OK)
+  if (archive_read_support_format_tar(reader) != ARCHIVE_OK ||
+      archive_read_open(reader, decompressor.get(), nullptr, read_decompressed_bytes, nullptr) !=
+          ARCHIVE_OK) {
     return make_archive_error(reader);
+  }
   ArchiveTree tree;
   while (archive_entry* header = TRY(read_header(reader))) {
     const std::string_view path = view_text(archive_entry_pathname(header));
     if (const Result<void> result = add_entry(reader, header, path, tree, stream); !result)
       return add_error_context(path, result.error());
   }
-  TRY(discard_remaining_input(descriptor));
+  TRY(read_remaining_input(reader, decompressor.get()));
   return tree.make_plan();
 }
 
