@@ -4,7 +4,7 @@
 
 `mkfs` fixes the base image, but a farm changes toolchains weekly and sources daily. A build with a new compiler took 11 s from local disk, and 205 s
 from an ordinary directory of a replicated pool. An *image* is one immutable pool file in the base image's format, attached to a name, which kernels cache like a seal.
-No command offers images yet.
+[The manual](../docs/images.md) describes the commands.
 
 ## The writer
 
@@ -16,6 +16,7 @@ No command offers images yet.
 | Strip a leading `/`, as tar does? | No. An absolute path, `..` and a path through a symbolic link are refused by name. Link targets are not restricted, since root file systems have absolute ones |
 | A stream that ends between two entries | libarchive reports a normal end, so a killed `git archive` could have published half a tree. The reader requires that the end-of-archive marker was consumed |
 | All of libarchive's filters? | Only gzip, bzip2, xz, zstd and lz4, since others run external programs |
+| The checksum of a compressed stream | libarchive 3.6 accepted a gzip stream with a changed byte and a wrong CRC, and its tar reader stops before the trailer of any compressor. zlib's `gzread()` accepted a stream without its trailer whose output was a multiple of the buffer, so `GzipReader` calls `inflate()` itself. A second libarchive handle in raw format decompresses the rest, and is read to its end |
 
 The tests use GNU tar, gzip, xz and `git archive`. `docker export` and the other compressors were not run.
 
@@ -34,7 +35,7 @@ Such a number counts as a base inode, so it gets the behaviour of a seal. Only t
 | Question | Decision |
 |---|---|
 | How is a fetch validated? | As any read of a file: by the attempt, with the image's record in its read set. A guard word outside the transaction would need its own rules for helping and for stripes |
-| State per image on each host? | None. Each access opens an `ImageReader` over two shared chunk caches, whose keys include the index. Nothing needs invalidation, since no index is reused |
+| State per image on each host? | Only the record of a held image. Each access opens an `ImageReader` over two shared chunk caches, whose keys include the index. Nothing needs invalidation, since no index is reused |
 | How are images found? | Global word 7 heads a list through the records. Probing every index, as for cache trees, would grow with each daily image |
 | `st_ino` | A range from 3 × 2³⁰ on, whose start rotates with the index. That needs no stored cursor |
 | How does a host keep an image? | It opens the image's file with `O_PATH`. The hazard slot and the eviction mark then work unchanged |
@@ -43,8 +44,8 @@ Such a number counts as a base inode, so it gets the behaviour of a seal. Only t
 The simulator stops a host at every access of an addition, a removal, a hold, a read and an unpin. Those tests fail without the eviction mark, without the write of the pin word,
 and if the scan skips expired hosts. At first they missed that last defect, since a frozen clock expires nobody.
 
-**Feature bit 8192 is reserved, but is neither set nor supported.** A program that accepted the bit today would later join a pool with images, and its mount
-would cache their names without holding them. The bit belongs in the commit that registers the commands.
+The feature has two bits, 8192 and 32768. A host sets them in a live pool by one CAS, and the superblock's checksum by a second, so the checksum without them must be valid too.
+With a single bit, a flip of that bit would pass that check.
 
 ## A host that was declared dead
 
@@ -61,25 +62,46 @@ absent without evidence from that machine, a later lookup there is stale. Only t
 | The whole removal waits for evidence | One killed host keeps the space until an operator acts |
 | Only the name waits (chosen) | See below |
 
-The recovery copies each hold of the dead host into the image's record, as a *lost holder*, before it frees the host record. A removal that finds only lost holders
-*revokes* the image: it frees the blocks, but keeps the record and the name. Lookups of that name fail with an error other than ENOENT, and it cannot be reused.
-So no host observes anything that contradicts the dead host's cache, and that host's own fetches fail. The name goes with the last lost holder, which ends
-when its daemon has rejoined and received FORGET, when its machine has rebooted, or when the operator states that the mount is gone.
-The exit of the daemon is no evidence, since a disconnected mount keeps its cached names.
+A removal that finds only *lost holders*, whose hosts have been recovered, *revokes* the image: it frees the blocks, but keeps the record and the name. Lookups of that name give ESTALE,
+and it cannot be reused. So no host observes anything that contradicts the dead host's cache, and that host's own fetches fail. The name goes with the last lost holder.
+ESTALE needed no change in `export`, `prune` or `cache create`, which already skip an entry that gives it.
 
-`specs/image_removal.pml` verifies this with expiry, fencing and recovery, and detects eight seeded defects. It corrected the first version of the code, whose scan skipped
-dead hosts: until its recovery has copied the hold, a dead host must count too.
+### Who records a lost holder
 
-## Next steps
+| Option | Outcome |
+|---|---|
+| The recovery copies the dead host's hazard slots into the images' records (the first plan, and the first model) | Not built. `poolfs fence` and every join recover a host without a file system, and clear its slots at once. The recovery would have to allocate on a full pool, and a hazard slot does not say which kernel it stands for |
+| Each mount adds itself to the image's record in advance | 1,000 hosts would write one word at once, which every reader validates, and a record holds 126 of them |
+| One record for each image and host index | A removal would probe every host index, and a machine that has rebooted would not find its own |
+| Each mount adds itself in advance, to one of 32 holder records (chosen) | Recovery is unchanged: a lost holder is one whose hazard slot is gone. The first use of an image costs one commit, and needs a free record |
 
-1. Lost holders and the revoked state. Today the recovery of a host ends its holds.
-2. The mount. It calls `hold_image()` before it returns any node of an image, counts the lookups of the root, and releases the hold after FORGET and the last close.
-   Its node IDs must be checked for inode numbers above 2³⁰. A *retiring* flag in the record makes idle mounts invalidate the name, and
-   `SubmountMonitor::has_mount_in_tree()` must cover sealed trees first.
-3. Speed. Each access validates the record, which is a round trip, and reads the header again. A holder can skip both. Reads have not been timed.
-4. `export` and `import`, as one sparse entry that `add_image()` takes as its source; `status`; the image validator in `fsck`, which today runs only before the publication;
-   `fsck --repair` for a damaged record, name or file of an image.
-5. Tests of `cache create`, eviction and `prune` on an ancestor of an image, and of images on a striped pool.
-6. `add` must pause above 92% use while eviction progresses. It now has only the throttling of any write.
-7. The checksum of a compressed stream. libarchive 3.6 accepted a gzip stream with a changed byte and a wrong CRC, and the reader stops before the trailer of any compressor.
-8. The commands with progress, feature bit 8192, and the manual. The errors of `scan_source_directory()` still speak of the base image.
+A removal writes the guards of all 32 records (R2). Without that, a holder whose hazard slot a recovery has just cleared could commit after the removal.
+
+### Evidence that a holder is gone
+
+The exit of the daemon is none, since a disconnected mount keeps its cached names. Nor is the end of the connection, which an abort causes too. The device number does not identify
+a superblock, since the next mount usually gets the same one. But a FUSE superblock has an entry in `/sys/class/bdi` for as long as it exists, and sysfs gives each entry a new inode number.
+So a holder is a boot ID and that inode number. A daemon checks it at its exit, each new mount checks those of its machine, and so does `remove`.
+A reboot shows as another boot ID with the same machine ID and host name.
+
+`specs/image_removal.pml` verifies this with expiry, fencing, recovery and a rejoin, and detects nine seeded defects. It corrected the first version of the code, whose scan skipped
+dead hosts: until its recovery, a dead host must count too.
+
+## The mount
+
+| Question | Decision |
+|---|---|
+| Count the lookups of the root, or of all nodes? | All. `open_by_handle_at()` gives the kernel a node without its ancestors. It is one counter for each image, since a node ID contains the index |
+| Who releases the hold? | A thread of its own, since FORGET must not block |
+| How does a mount learn of a removal? | It loads the list of images every 2 s, in one round trip, and only while it holds one |
+| A mount inside the image | The invalidation would detach it, so the mount tables of all namespaces are scanned first |
+| A working directory or a bind mount | No FORGET follows the invalidation. After a second without one, the daemon looks the name up on its own mount, which restores `getcwd` |
+| `poolfs run` and the library | They hold nothing, since they cache no name. Each of their attempts validates the image's record, unless the daemon's mount holds the image. HTTP serves no sealed tree |
+
+## Export
+
+An image is one sparse entry with the bytes of its file, which `add_image()` validates like any source. A tree of entries would have needed an image writer inside `import`, and a way to mark the subtree's end.
+The flag of such an entry is covered by the stream's checksum, so an older version stops there, and creates no file of 64 GiB.
+
+`fsck --repair` corrects a flipped bit in the records of an image as in any other. It drops neither a name nor a record of an image that has wider damage, just as it drops no directory.
+`remove` works with damaged data, extents or metadata of the image, and with a damaged inode of its file.

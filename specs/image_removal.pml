@@ -1,7 +1,7 @@
 /*
  * Removal of an attached image, whose name kernels cache without a timeout. A kernel has the name
- * cached only while the name exists, even if its host was declared dead. A host that is still joined
- * has it cached only while the image's blocks exist. See journal/images.md.
+ * cached only while the name exists, even if its host was declared dead. A host that was never
+ * recovered has it cached only while the image's blocks exist. See journal/images.md.
  *
  * verify: -DHOST_COUNT=2 -DREMOVER_COUNT=1
  * verify: -DHOST_COUNT=1 -DREMOVER_COUNT=2
@@ -18,9 +18,10 @@ mtype = { ATTACHED, REVOKED, REMOVED, LIVE, EXPIRED, FENCED, DEAD, RECOVERED }
 
 mtype image = ATTACHED;
 byte mark, mark_count;
-bool is_lost_holder[HOST_COUNT]; /* In the image's record. */
+bool is_holder[HOST_COUNT]; /* In the image's holder records. */
 mtype host_state[HOST_COUNT] = LIVE;
 bool has_hazard[HOST_COUNT];
+bool was_recovered[HOST_COUNT];
 
 /* Private to a machine. */
 byte lookup_count[HOST_COUNT]; /* The daemon's count. */
@@ -59,6 +60,16 @@ end:
        is_found = image == ATTACHED && IS_CONNECTED(host);
        if :: is_found -> mark = 0 :: else fi
      }
+#ifndef DEFECT_OMITS_HOLDER
+     /* The host may have been fenced, and may have rejoined, since the previous step. */
+     atomic {
+#ifndef DEFECT_ADDS_HOLDER_WITHOUT_CHECKING_IMAGE
+       is_found = is_found && image == ATTACHED;
+#endif
+       is_found = is_found && IS_CONNECTED(host);
+       if :: is_found -> is_holder[host] = true :: else fi
+     }
+#endif
      store_hazard(is_found);
      atomic { if :: is_found -> lookup_count[host]++; reply_count[host]++ :: else fi; is_found = false }
   /* A holder answers further lookups without the pool. */
@@ -73,14 +84,13 @@ end:
        lookup_count[host] = lookup_count[host] - forget_count[host];
        forget_count[host] = 0
      }
-     if :: lookup_count[host] == 0 -> store_hazard(false) :: else fi
-  /* After it has rejoined, the daemon removes itself from the record. */
   :: atomic {
-#ifndef DEFECT_REJOIN_ENDS_HOLD_BEFORE_FORGET
+#ifndef DEFECT_REMOVES_HOLDER_BEFORE_FORGET
        lookup_count[host] == 0 &&
 #endif
-       host_state[host] == RECOVERED -> is_lost_holder[host] = false
+       IS_CONNECTED(host) -> is_holder[host] = false
      }
+     if :: lookup_count[host] == 0 -> store_hazard(false) :: else fi
   od
 }
 
@@ -96,7 +106,7 @@ end:
        kernel_count[host] = 0
      }
   :: assert(!is_cached[host] || image == ATTACHED ||
-            (image == REVOKED && host_state[host] == RECOVERED))
+            (image == REVOKED && was_recovered[host]))
   od
 }
 
@@ -108,13 +118,19 @@ end:
   :: atomic { host_state[host] == EXPIRED -> host_state[host] = LIVE }
   :: atomic { host_state[host] == EXPIRED -> host_state[host] = FENCED }
   :: atomic { host_state[host] == FENCED -> host_state[host] = DEAD }
-  :: host_state[host] == DEAD ->
-     /* The recovery copies the hazard slot to the image's record before it frees the host record. */
-#ifndef DEFECT_RECOVERY_DROPS_HOLD
-     atomic { is_lost_holder[host] = has_hazard[host] && image != REMOVED }
-#endif
-     atomic { has_hazard[host] = false; host_state[host] = RECOVERED }
-     break
+  /* The recovery clears the hazard slot, and leaves the holder. */
+  :: atomic {
+       host_state[host] == DEAD && !was_recovered[host] ->
+       has_hazard[host] = false;
+       was_recovered[host] = true;
+       host_state[host] = RECOVERED
+     }
+  /* The next incarnation restores the hazard slot, and does not clear the mark. */
+  :: atomic {
+       host_state[host] == RECOVERED ->
+       has_hazard[host] = lookup_count[host] > 0;
+       host_state[host] = LIVE
+     }
   od
 }
 
@@ -139,7 +155,7 @@ end:
        host = 0;
        expected_mark = 0
      }
-  /* Without a lost holder, this is part of the same transaction. */
-  :: atomic { image == REVOKED && !is_lost_holder[0] && !is_lost_holder[HOST_COUNT - 1] -> image = REMOVED }
+  /* Without a holder, this is part of the same transaction. */
+  :: atomic { image == REVOKED && !is_holder[0] && !is_holder[HOST_COUNT - 1] -> image = REMOVED }
   od
 }

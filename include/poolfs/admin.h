@@ -46,6 +46,8 @@ struct PoolStatus {
   // Element i counts the sampled home buckets for which a miss reads i + 2 buckets.
   std::vector<uint64_t> probe_length_histogram;
   uint64_t orphan_count = 0;  // Removed inodes that are open or await reclamation.
+  uint64_t attached_image_count = 0;
+  uint64_t attached_image_size = 0;  // The bytes that all of them occupy.
   std::vector<CacheTreeStatus> cache_trees;
   std::vector<HostStatus> hosts;  // Without free host records.
 };

@@ -4,6 +4,7 @@
 #include "format/clock_words.h"
 #include "format/records.h"
 #include "format/superblock.h"
+#include "fs/images/image_list.h"
 #include "fs/reclaim/reclaim.h"
 #include "fs/reclaim/space_usage.h"
 #include "fs/usage/tree_records.h"
@@ -102,6 +103,12 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
   if (is_corruption(trees)) trees = std::vector{CacheTree{{}, {}, TreeDamage::kTreeRecord}};
   for (const CacheTree& tree : TRY(std::move(trees))) {
     status.cache_trees.push_back(tree.get_status());
+  }
+  const auto images = run_transaction(*txn, [&] { return load_image_list(*txn); });
+  if (!is_corruption(images)) {
+    status.attached_image_count = TRY(images).size();
+    for (const ImageRecord& image : *images)
+      status.attached_image_size += image.block_count * kBlockSize;
   }
 
   Word clock_word;

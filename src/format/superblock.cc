@@ -76,9 +76,11 @@ uint64_t compute_superblock_checksum(Superblock superblock) {
 
 bool has_valid_checksum(Superblock superblock) {
   const uint64_t features = superblock.features;
-  // A pool can get kMountMarkFeature before or after kImageChecksumFileFeature.
-  for (const uint64_t start_features : {features, features & ~kMountMarkFeature}) {
-    superblock.features = start_features;
+  // A pool can get each of these two before or after kImageChecksumFileFeature.
+  for (const uint64_t late_features : {uint64_t{0}, kMountMarkFeature, kAttachedImageFeature,
+                                       kMountMarkFeature | kAttachedImageFeature}) {
+    if ((features & late_features) != late_features) continue;
+    superblock.features = features & ~late_features;
     for (const uint64_t feature :
          {uint64_t{0}, kImageChecksumFileFeature, kPathGuardFeature, kExtendedRecordsFeature}) {
       if ((superblock.features & feature) == feature) superblock.features &= ~feature;

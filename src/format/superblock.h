@@ -33,6 +33,9 @@ inline constexpr uint64_t kMountMarkFeature = 512;
 inline constexpr uint64_t kPageSumsFeature = 1024;
 // The base image has a directory with kImageInodeTraversed, which version 1.1 would rename.
 inline constexpr uint64_t kTraversedDirectoryFeature = 2048;
+// The pool may have attached images. See fs/images/image_attachment.h. It has two bits for the same
+// reason as kImageChecksumFileFeature.
+inline constexpr uint64_t kAttachedImageFeature = 8192 | 32768;
 inline constexpr uint64_t kPartitionFeature = 16384;  // See Superblock::partitions.
 inline constexpr uint64_t kHostFeatures =
     kExtendedRecordsFeature | kPathGuardFeature | kMountMarkFeature;
@@ -40,7 +43,7 @@ inline constexpr uint64_t kHostFeatures =
 inline constexpr uint64_t kSupportedFeatures =
     kStripingFeature | kReplicationFeature | kCheckedReplicaFeature | kMetadataMemberFeature |
     kPageSumsFeature | kHostFeatures | kChecksumFeature | kImageChecksumFileFeature |
-    kTraversedDirectoryFeature | kPartitionFeature;
+    kTraversedDirectoryFeature | kAttachedImageFeature | kPartitionFeature;
 
 // Only `poolfs upgrade` opens a pool whose state is not kComplete.
 enum class UpgradeState : uint32_t { kComplete, kCancellable, kCommitted };

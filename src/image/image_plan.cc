@@ -49,7 +49,7 @@ ImagePlan::ImagePlan(const ImageInodeRecord& root, std::filesystem::path source_
 
 Result<uint32_t> ImagePlan::add_inode(uint32_t parent, std::string name, PlannedInode inode) {
   if (inodes_.size() == kMaxImageInodeCount) {
-    return make_error(EFBIG, "a base image holds at most {} inodes", kMaxImageInodeCount);
+    return make_error(EFBIG, "an image holds at most {} inodes", kMaxImageInodeCount);
   }
   ImageInodeRecord& record = inode.record;
   if (!is_valid_image_file_type(record.mode & ~uint32_t{ALLPERMS})) {

@@ -7,6 +7,7 @@
 
 #include "common/bits.h"
 #include "image/chunk_cache.h"
+#include "image/extent_reader.h"
 #include "image/image_format.h"
 #include "image/image_validation.h"
 
@@ -112,30 +113,6 @@ Result<void> decode_bucket(const ImageHeader& header, const ImageInode& director
   }
   return {};
 }
-
-// Reads a file without holes. It takes each PoolOffset for an offset in that file.
-class ExtentReader : public PoolReader {
- public:
-  ExtentReader(PoolReader& reader, std::span<const Extent> extents)
-      : reader_(reader), extents_(extents) {}
-
-  Result<void> read_bytes(PoolOffset file_offset, std::span<std::byte> output) override {
-    for (uint64_t offset = to_integer(file_offset); !output.empty();) {
-      const Extent& extent =
-          *std::ranges::upper_bound(extents_, offset / kBlockSize, {}, &Extent::get_end_block);
-      const size_t size = std::min(output.size(), extent.get_end_block() * kBlockSize - offset);
-      TRY(reader_.read_bytes(PoolOffset{extent.target + offset - extent.first_block * kBlockSize},
-                             output.first(size)));
-      output = output.subspan(size);
-      offset += size;
-    }
-    return {};
-  }
-
- private:
-  PoolReader& reader_;
-  const std::span<const Extent> extents_;
-};
 
 }  // namespace
 

@@ -230,7 +230,7 @@ Result<void> read_source_file(const ImagePlan& plan, uint32_t inode, uint64_t of
   const PlannedInode& planned = plan.get_inode(inode);
   if (!output.empty() || get_source_version(status) != planned.source_version ||
       static_cast<uint64_t>(status.st_size) != planned.record.size) {
-    return make_error(EAGAIN, "{}: changed while the base image was built; stop its writer", path);
+    return make_error(EAGAIN, "{}: changed while the image was built; stop its writer", path);
   }
   return {};
 }

@@ -81,9 +81,11 @@ TEST_F(FormatVersion2Test, FirstHostSetsTheFeatureBit) {
 }
 
 TEST(SuperblockTest, ChecksumMayLackTheLatestOfTwoFeatures) {
-  for (const uint64_t latest_feature : {kMountMarkFeature, kImageChecksumFileFeature}) {
+  for (const uint64_t latest_feature :
+       {kMountMarkFeature, kImageChecksumFileFeature, kAttachedImageFeature}) {
     Superblock superblock;
-    superblock.features = (kHostFeatures | kImageChecksumFileFeature) & ~latest_feature;
+    superblock.features =
+        (kHostFeatures | kImageChecksumFileFeature | kAttachedImageFeature) & ~latest_feature;
     superblock.checksum = compute_superblock_checksum(superblock);
     superblock.features |= latest_feature;
     EXPECT_TRUE(has_valid_checksum(superblock)) << latest_feature;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include "fs/images/image_holders.h"
 #include "simulation/cluster/final_check.h"
 #include "simulation/scenario.h"
 #include "simulation/test_scale.h"
@@ -208,6 +209,38 @@ TEST_P(ImageCrashPointTest, PausedHoldAndRemovalExcludeEachOther) {
     scenario.victim.process.spawn_fiber([&] { hold.reset(); });
     scenario.cluster.run_fibers();
   });
+}
+
+// The victim has no hazard slot, as after its recovery. A holder of a removed image would also fail
+// the final checks.
+TEST_P(ImageCrashPointTest, NameOutlivesEachHolderThatRacesWithTheRemoval) {
+  for (const bool is_removal_paused : {false, true}) {
+    explore_accesses(/*crashes=*/false, [&](ImageScenario& scenario) {
+      const uint32_t index = get_image_index(scenario.add_initial_image());
+      Host& holder = is_removal_paused ? scenario.survivor : scenario.victim;
+      Host& remover = is_removal_paused ? scenario.victim : scenario.survivor;
+      int holder_errno = 0;
+      const std::function add_holder = [&] {
+        holder_errno = get_errno(add_image_holder(*holder.file_system, {}, index, {}));
+      };
+      const std::function remove = [&] {
+        EXPECT_EQ(get_errno(scenario.remove_named_image(remover)), 0);
+      };
+      scenario.run_race(is_removal_paused ? remove : add_holder, [&] {
+        is_removal_paused ? add_holder() : remove();
+        return Result<void>();
+      });
+      EXPECT_TRUE(holder_errno == 0 || holder_errno == ESTALE) << holder_errno;
+      remover.process.spawn_fiber([&] {
+        EXPECT_EQ(get_errno(scenario.read_named_image(remover)), holder_errno == 0 ? ESTALE : 0);
+      });
+      scenario.cluster.run_fibers();
+      holder.process.spawn_fiber([&] {
+        scenario.cluster.report_error(release_image_holder(*holder.file_system, {}, index, {}));
+      });
+      scenario.cluster.run_fibers();
+    });
+  }
 }
 
 TEST_P(ImageCrashPointTest, PausedReadReturnsNoBytesOfAReplacement) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "admin/fsck/check_pass.h"
+#include "image/extent_reader.h"
 
 namespace poolfs {
 
@@ -23,6 +24,7 @@ void CheckPass::add_image_file_links() {
   if (attached_images_.empty()) return;
   std::ranges::sort(files_, {}, &FileSummary::number);
   for (const auto& [index, image] : attached_images_) {
+    if (image.record.is_revoked()) continue;
     const auto file = std::ranges::lower_bound(files_, image.record.file, {}, &FileSummary::number);
     const bool has_file = file != files_.end() && file->number == image.record.file;
     file_names_.push_back({image.record.file, S_IFREG, has_file ? file->serial_number : 0});
@@ -30,6 +32,10 @@ void CheckPass::add_image_file_links() {
 }
 
 Result<void> CheckPass::check_image_list() {
+  for (const uint32_t index : held_image_indices_) {
+    if (!attached_images_.contains(index))
+      return make_corruption_error("image {} has holders, but no record", index);
+  }
   if (attached_images_.empty()) return {};
   const auto word =
       ImageListWord::decode(TRY(load_word(connection_, ImageListWord::get_address(layout_))).value);
@@ -54,6 +60,24 @@ Result<void> CheckPass::check_image_list() {
     return make_corruption_error("two images share serial numbers");
   }
   return {};
+}
+
+Result<void> CheckPass::check_image_metadata(const ImageRecord& image) {
+  if (image.is_revoked()) return {};
+  ExtentReader file(connection_, image_file_extents_[image.file]);
+  return TRY(ImageReader::open(file, {PoolOffset{0}, image.size}, /*cache_size=*/0))
+      ->validate(file);
+}
+
+std::string CheckPass::describe_damaged_file(InodeNumber file) const {
+  if (file == image_checksum_file_)
+    return "; it is the checksum file of the base image, so intact base files may be reported too";
+  for (const auto& [index, image] : attached_images_) {
+    if (image.record.file == file)
+      return fmt::format("; it is image {} of `poolfs image list`: remove that, and add it again",
+                         index);
+  }
+  return "";
 }
 
 }  // namespace poolfs

@@ -1,6 +1,7 @@
 // The part of fsck that checks what inodes own, and the counts and parents of directories.
 #include "admin/fsck/check_pass.h"
 #include "fs/listing/overflow_trees.h"
+#include "image/image_stream.h"
 
 namespace poolfs {
 
@@ -69,6 +70,8 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot,
   if (S_ISDIR(record.mode)) TRY(account_shards(record, category));
 
   BlockTotals totals{.leaves = is_image_checksum_file ? &image_checksum_extents_ : nullptr};
+  if (record.is_immutable() && record.size > kStreamedDataOffset)
+    totals.leaves = &image_file_extents_[record.number];
   if (should_check_data(slot) && !record.is_orphan())
     totals.verified_end_block = divide_up(record.size, kBlockSize);
   has_damaged_node_ = false;

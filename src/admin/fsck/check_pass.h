@@ -63,6 +63,8 @@ class CheckPass {
   // still in use.
   Result<std::vector<std::string>> check_image_data(size_t max_error_count) const;
   // See fs/data/image_checksum_file.h.
+  // Returns the end of the message about a damaged block of `file`.
+  std::string describe_damaged_file(InodeNumber file) const;
   InodeNumber get_image_checksum_file() const { return image_checksum_file_; }
   const std::vector<Extent>& get_image_checksum_extents() const { return image_checksum_extents_; }
   // The slots whose entries had any error, which a concurrent change may have caused.
@@ -215,6 +217,7 @@ class CheckPass {
   Result<void> check_image_name(const NameRecord& name);
   void add_image_file_links();
   Result<void> check_image_list();
+  Result<void> check_image_metadata(const ImageRecord& image);
 
   // check_cache_trees.cc
   uint16_t get_cache_tree(InodeNumber directory) const;
@@ -239,6 +242,9 @@ class CheckPass {
   std::unordered_map<InodeNumber, InodeSummary> inodes_;
   std::unordered_map<uint16_t, InodeNumber> cache_tree_roots_;
   std::map<uint32_t, ImageSummary> attached_images_;
+  std::set<uint32_t> held_image_indices_;
+  // The leaves of each file that may be that of an attached image.
+  std::unordered_map<InodeNumber, std::vector<Extent>> image_file_extents_;
   // By inode: 1 for kHasExtendedAttributes, minus 1 for an ExtendedAttributeRecord.
   std::unordered_map<InodeNumber, int> missing_attribute_counts_;
   std::vector<NameSummary> names_;

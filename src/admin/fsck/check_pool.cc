@@ -93,6 +93,10 @@ Result<void> CheckPass::check_structures() {
   }
   TRY(record_error(check_cache_tree_roots(), false, [] { return "cache trees"; }));
   TRY(record_error(check_image_list(), false, [] { return "images"; }));
+  for (const auto& image : attached_images_) {
+    TRY(record_error(check_image_metadata(image.second.record), false,
+                     [&] { return fmt::format("image {}", image.first); }));
+  }
   TRY(record_error(check_attribute_records(), false, [] { return "extended attributes"; }));
   if (lost_whiteout_count_ != 0) {
     TRY(record_error(
@@ -152,11 +156,8 @@ Result<CheckReport> check_attached_pool(PoolContext& pool_context,
     damaged_files.insert(pass.get_damaged_files().begin(), pass.get_damaged_files().end());
     CheckReport report = pass.make_report();
     for (const auto& [inode, version] : damaged_files) {
-      report.errors.push_back(fmt::format(
-          "inode {}: a data block has a wrong checksum{}", to_integer(inode),
-          inode == pass.get_image_checksum_file() ? "; it is the checksum file of the base image, "
-                                                    "so intact base files may be reported too"
-                                                  : ""));
+      report.errors.push_back(fmt::format("inode {}: a data block has a wrong checksum{}",
+                                          to_integer(inode), pass.describe_damaged_file(inode)));
     }
     // Always allow a second pass: the first is inexact if it has itself completed a dead host's
     // transaction.

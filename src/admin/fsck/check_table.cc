@@ -23,6 +23,8 @@ std::string describe_entry(SlotIndex slot, std::span<const std::byte> record) {
   }
   if (key->kind == kImageRecordKind)
     return fmt::format("image {} ({})", to_integer(key->owner), slot_text);
+  if (key->kind == kImageHolderRecordKind)
+    return fmt::format("holders of image {} ({})", to_integer(key->owner) >> 32, slot_text);
   if (key->kind == RecordKind::kExtendedAttributes) {
     return fmt::format("extended attributes of inode {} ({})", to_integer(key->owner), slot_text);
   }
@@ -111,6 +113,8 @@ Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
     TRY(decode_cache_tree(record));
   } else if (key.kind == kImageRecordKind) {
     TRY(decode_image_record(record));
+  } else if (key.kind == kImageHolderRecordKind) {
+    TRY(decode_image_holders(record));
   } else {
     TRY(decode_inode(layout_, record));
   }
@@ -139,6 +143,8 @@ Result<void> CheckPass::account_entry(SlotIndex slot, const Word& word,
   }
   if (key.kind == kImageRecordKind)
     attached_images_[static_cast<uint32_t>(key.owner)].record = TRY(decode_image_record(record));
+  if (key.kind == kImageHolderRecordKind)
+    held_image_indices_.insert(TRY(decode_image_holders(record)).record.image_index);
   if (key.kind == RecordKind::kExtendedAttributes) --missing_attribute_counts_[key.owner];
   if (key.name.starts_with('\0')) slots_to_reclaim_.push_back(slot);
   return {};

@@ -107,6 +107,8 @@ void print_json_status(const std::string& location, const PoolStatus& status,
          {"max", get_max_probe_length(status.probe_length_histogram)},
          {"histogram", status.probe_length_histogram}}},
        {"orphan_count", status.orphan_count},
+       {"attached_images",
+        {{"count", status.attached_image_count}, {"size", status.attached_image_size}}},
        {"cache_trees", make_cache_trees_json(status.cache_trees)},
        {"hosts", hosts}});
   if (!members.empty()) report["members"] = make_members_json(members);
@@ -157,6 +159,10 @@ void print_text_status(const std::string& location, const PoolStatus& status) {
                  format_size(usage.capacity * kBlockSize));
     }
     fmt::print("\n");
+  }
+  if (status.attached_image_count != 0) {
+    fmt::print("\nimages: {}, with {}; `poolfs image list` shows them", status.attached_image_count,
+               format_size(status.attached_image_size));
   }
   fmt::print("\nbuckets per miss: mean {:.2f}, max {}\norphans: {}\nhosts: {} of {}\n",
              get_mean_probe_length(status.probe_length_histogram),

@@ -6,6 +6,7 @@
 #include "common/thread/urgent_scope.h"
 #include "frontend/caller/mount_id_maps.h"
 #include "frontend/caller/thread_status.h"
+#include "frontend/fuse/images/image_holds.h"
 #include "frontend/fuse/requests/protections.h"
 #include "frontend/fuse/requests/reply_encoding.h"
 #include "fs/mount_support.h"
@@ -102,6 +103,7 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       device_(mount.get_device()),
       has_kernel_permissions_(mount.get_options().has_kernel_permissions()),
       is_remote_(file_system.is_remote()),
+      image_holds_(std::make_unique<ImageHolds>(file_system, mount.get_device_number())),
       nodes_(root),
       shortcuts_(nodes_, directories_, threads_, mount),
       client_(mount, DirectoryLocks::opens_every_directory(file_system),
@@ -116,6 +118,8 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       max_idle_node_count_(mount.get_options().max_idle_node_count),
       housekeeping_thread_([this](const std::stop_token& token) { run_housekeeping(token); }),
       update_thread_([this](const std::stop_token& token) { run_kernel_updates(token); }) {}
+
+PoolHandler::~PoolHandler() = default;
 
 Caller PoolHandler::make_caller(const Request& request) {
   const auto has_group = [thread_id = request.header.pid, id_map = request.id_map](uint32_t gid) {
@@ -371,6 +375,8 @@ Reply PoolHandler::route_call(const RequestContext& context) {
 void PoolHandler::forget_nodes(Request& request) {
   const auto forget_node = [this](uint64_t node_id, uint64_t lookup_count) {
     if (node_id == kNodeDirectoryId) node_directory_lookup_count_ -= lookup_count;
+    if (is_sealed_id(node_id))
+      image_holds_->forget_lookups(get_primary_inode(node_id), lookup_count);
     const auto inode = anonymous_lookups_.is_empty()
                            ? std::nullopt
                            : std::optional(nodes_.get_info(node_id).inode);

@@ -24,7 +24,13 @@
 #include "frontend/kernel_files.h"
 #include "poolfs/file_system.h"
 
+namespace poolfs {
+struct ImageRecord;
+}
+
 namespace poolfs::fuse {
+
+class ImageHolds;
 
 // Answers FUSE requests from a FileSystem.
 class PoolHandler final : public RequestHandler, public KernelFiles {
@@ -32,6 +38,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   // `file_system` and `mount` must outlive the handler.
   // `root` holds the attributes of kRootInode.
   PoolHandler(FileSystem& file_system, const Attributes& root, const KernelMount& mount);
+  ~PoolHandler() override;
 
   Reply handle_request(Request& request) override;
   bool can_block(uint32_t opcode) const override;
@@ -87,6 +94,11 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   void run_mapping_updates(const std::stop_token& stop_token);
   void run_kernel_updates(const std::stop_token& stop_token);
   Result<void> update_open_file(FileNode& file, const std::stop_token& stop_token);
+
+  // image_retirement.cc
+  void run_image_updates(const std::stop_token& stop_token);
+  Result<void> drop_retiring_images(const std::stop_token& stop_token);
+  Result<void> drop_idle_image(const ImageRecord& image, const std::stop_token& stop_token);
 
   // lookup_requests.cc
   Reply look_up_name(const RequestContext& context);
@@ -187,6 +199,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Result<void> unpin_directory(const RequestContext& context, std::string_view name);
   Result<void> drop_pinned_names(const RequestContext& context, InodeNumber directory);
   void restore_pinned_names(InodeNumber directory);
+  void look_up_dropped_name(uint64_t parent_id, const std::string& name,
+                            const std::stop_token& stop_token);
 
   // file_requests.cc
   Reply open_file(const RequestContext& context);
@@ -235,6 +249,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   const int device_;
   const bool has_kernel_permissions_;
   const bool is_remote_;
+  // It outlives `client_`, whose private mount keeps the superblock alive.
+  const std::unique_ptr<ImageHolds> image_holds_;
   NodeTable nodes_;
   DentryMirror directories_{nodes_};
   SubmountMonitor submount_monitor_{file_system_, directories_, mount_.get_device_number()};
@@ -261,6 +277,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   std::jthread update_thread_;
   std::jthread unmount_thread_{std::bind_front(&PoolHandler::run_unmount_detection, this)};
   std::jthread mapping_thread_{std::bind_front(&PoolHandler::run_mapping_updates, this)};
+  std::jthread image_thread_{std::bind_front(&PoolHandler::run_image_updates, this)};
 };
 
 // The reply to a request that returns no data.

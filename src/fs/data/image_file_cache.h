@@ -14,7 +14,8 @@ class ImageFileCache {
   explicit ImageFileCache(size_t capacity)
       : metadata_cache_(kRegion, capacity / 2), data_cache_(kRegion, capacity / 2) {}
 
-  // `image` must be in the read set of the attempt. Bytes beyond the file's size read as zeros.
+  // Fails with ESTALE if it needs the file, and that has been freed. Bytes beyond the file's size
+  // read as zeros.
   Result<void> read_bytes(Context& context, const ImageRecord& image, uint64_t offset,
                           std::span<std::byte> output);
 

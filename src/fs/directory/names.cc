@@ -127,6 +127,7 @@ Result<Inode> load_named_inode(Context& context, const Name& name) {
     return make_error(ENOENT);
   }
   auto inode = load_inode(context, name.inode);
+  if (get_image_index(name.inode) != 0 && !inode) return inode;  // ESTALE for a revoked image.
   // A concurrent unlink or rename can cause this between the two loads. The name's slot then fails
   // validation and the attempt is repeated, so only real damage returns EIO.
   if (inode ? inode->record.is_orphan() || (inode->record.mode & S_IFMT) != name.type

@@ -3,11 +3,11 @@
 #include "fs/data/extent_tree.h"
 #include "fs/directory/names.h"
 #include "fs/directory/unnamed_file.h"
-#include "fs/eviction/eviction_mark.h"
+#include "fs/images/eviction_pacer.h"
 #include "fs/images/image_list.h"
 #include "fs/inode/permissions.h"
 #include "fs/transfer_support.h"
-#include "poolfs/admin.h"
+#include "host/pool_features.h"
 
 namespace poolfs {
 namespace {
@@ -27,8 +27,10 @@ class UnnamedFileReader final : public PoolReader {
 };
 
 // Returns the record, as far as the file determines it.
-Result<ImageRecord> write_image_file(File& file, const Caller& caller, const ImageSource& source) {
+Result<ImageRecord> write_image_file(File& file, const Caller& caller, const ImageSource& source,
+                                     EvictionPacer pacer) {
   const auto write_bytes = [&](uint64_t offset, std::span<const std::byte> bytes) -> Result<void> {
+    TRY(pacer.wait_before_write(bytes.size()));
     // A short write hides its error, which the next one returns.
     for (size_t start = 0; start < bytes.size();)
       start += TRY(file.write(caller, offset + start, bytes.subspan(start)));
@@ -68,54 +70,13 @@ Result<InodeNumber> publish_image(Context& context, ImageRecord record,
   file.record.set_flag(kImmutable);
   TRY(split_large_root(context, file));
   TRY(store_inode(context, file));
+  record.block_count = static_cast<uint32_t>(file.record.block_count);
   TRY(insert_image_record(context, record));
   Inode root;
   root.record = {.number = record.get_inode_number(kRootInode), .mode = S_IFDIR};
   root.image_serial_number = record.root_serial_number;
   TRY(bind_name(context, TRY(enter_shard(context, directory)), name, root));
   return root.record.number;
-}
-
-// Unlike a reclaimer, this counts hosts in every state: their kernels may have the image's name.
-Result<void> require_no_holder(Context& context, InodeNumber file) {
-  ReconnectingConnection& connection = context.worker.connection;
-  const PartitionIndex partition = context.layout.get_home_partition(file);
-  TRY(context.volume.get_hazards().clear_slots(connection, PartitionSet::make(partition)));
-  const std::vector<HostWords> hosts = TRY(load_partition_hosts(connection, partition));
-  for (uint32_t index = 0; index < hosts.size(); ++index) {
-    const HostState state = hosts[index].get_record().state;
-    if (state == HostState::kFree) continue;
-    const auto is_selected = [index](uint32_t host) { return host == index; };
-    if (std::ranges::count(TRY(read_hazard_slots(connection, partition, hosts, is_selected)),
-                           file) != 0) {
-      return make_error(EBUSY, "host {}, which is {}, uses the image", index,
-                        get_host_state_name(state));
-    }
-  }
-  return {};
-}
-
-// Returns false if it has only marked the file. A mark that the attempt has loaded precedes its
-// scan of the hazard slots.
-Result<bool> try_remove_image(Context& context, InodeNumber parent, std::string_view entry_name) {
-  context.priority = Priority::kEmergency;
-  Inode directory = TRY(load_directory(context, parent));
-  Name name = TRY(find_name(context, directory, entry_name));
-  if (!name.exists()) return make_error(ENOENT);
-  if (get_image_index(name.inode) == 0 || get_number_in_image(name.inode) != kRootInode)
-    return make_error(EINVAL, "{} is not the root of an image", entry_name);
-  const ImageRecord record = TRY(load_image_record(context.txn, get_image_index(name.inode)));
-  Inode file = TRY(load_inode(context, record.file));
-  TRY(require_no_holder(context, record.file));
-  if (file.record.get_eviction_mark() == 0) {
-    TRY(mark_for_eviction(context, file));
-    return false;
-  }
-  const DirectoryShard shard = TRY(enter_shard(context, directory));
-  TRY(remove_image_record(context, record));
-  TRY(drop_link(context, Name{}, file));  // Its link is in no cache tree.
-  TRY(remove_name(context, shard, name));
-  return true;
 }
 
 }  // namespace
@@ -130,38 +91,47 @@ Result<InodeNumber> add_image(FileSystem& file_system, const Caller& caller, Ino
     return {};
   }));
   File file = TRY(file_system.create_unnamed_file(caller, directory, /*mode=*/0));
-  ImageRecord record = TRY(write_image_file(file, caller, source));
+  const auto load_usage = [&] {
+    return file_system.get_space_usage(caller).map(&SpaceUsage::data_blocks);
+  };
+  ImageRecord record =
+      TRY(write_image_file(file, caller, source, {volume.get_environment(), load_usage}));
+  TRY(volume.run_with_connection(caller.stop_token,
+                                 [](ReconnectingConnection& connection) -> Result<void> {
+                                   while (TRY(enable_features(connection, kAttachedImageFeature)))
+                                     continue;
+                                   return {};
+                                 }));
   record.directory = directory;
   return volume.run(caller, Access::kWrite,
                     [&](Context& context) { return publish_image(context, record, name); });
 }
 
 Result<std::vector<ImageRecord>> list_images(FileSystem& file_system, const Caller& caller) {
-  return TransferSupport::get_volume(file_system).run(caller, Access::kRead, load_image_list);
+  return TransferSupport::get_volume(file_system).run(caller, Access::kRead, [](Context& context) {
+    return load_image_list(context.txn);
+  });
+}
+
+Result<std::string> find_image_name(FileSystem& file_system, const Caller& caller,
+                                    const ImageRecord& image) {
+  for (DirectoryEntry& entry : TRY(file_system.list_directory(caller, image.directory)).entries) {
+    if (entry.inode == image.get_inode_number(kRootInode)) return std::move(entry.name);
+  }
+  return make_error(ESTALE);
 }
 
 Result<File> hold_image(FileSystem& file_system, const Caller& caller, InodeNumber inode) {
   const auto load_record = [&] {
     return TransferSupport::get_volume(file_system)
         .run(caller, Access::kRead, [&](Context& context) {
-          return load_image_record(context.txn, get_image_index(inode));
+          return load_readable_image_record(context.txn, get_image_index(inode));
         });
   };
   File file = TRY(file_system.open(caller, TRY(load_record()).file, O_PATH));
   // The open also succeeds for the orphan of a removed image.
   TRY(load_record());
   return file;
-}
-
-Result<void> remove_image(FileSystem& file_system, const Caller& caller, InodeNumber directory,
-                          std::string_view name) {
-  if (!is_superuser(caller)) return make_error(EPERM, "only user 0 can remove an image");
-  const auto try_remove = [&](Context& context) {
-    return try_remove_image(context, directory, name);
-  };
-  while (!TRY(TransferSupport::get_volume(file_system).run(caller, Access::kWrite, try_remove))) {
-  }
-  return {};
 }
 
 }  // namespace poolfs

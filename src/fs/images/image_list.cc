@@ -7,8 +7,8 @@
 namespace poolfs {
 namespace {
 
-Result<ImageListWord> load_list_word(Context& context) {
-  return ImageListWord::decode(TRY(context.txn.load(ImageListWord::get_address(context.layout))));
+Result<ImageListWord> load_list_word(Transaction& txn) {
+  return ImageListWord::decode(TRY(txn.load(ImageListWord::get_address(txn.get_layout()))));
 }
 
 Result<void> store_list_word(Context& context, ImageListWord word) {
@@ -20,14 +20,6 @@ Result<TableEntry> free_image_record(Context& context, uint64_t index) {
   const TableEntry entry = TRY(find_image_entry(context.txn, index));
   if (entry.is_present) TRY(context.get_allocator().free_record(entry.reference));
   return entry;
-}
-
-Result<void> store_image_record(Context& context, const ImageRecord& record) {
-  TableEntry entry = TRY(free_image_record(context, record.index));
-  const auto bytes = context.txn.build_table_record({get_bytes(record)});
-  const RecordReference reference =
-      TRY(context.get_allocator(entry.hash.partition).write_record(bytes, context.priority));
-  return store_entry(context.txn, entry, reference, bytes);
 }
 
 // The search starts at a position that rotates with the index, so that an image does not get the
@@ -49,11 +41,19 @@ Result<uint32_t> find_serial_numbers(std::vector<ImageRecord> images, const Imag
 
 }  // namespace
 
-Result<std::vector<ImageRecord>> load_image_list(Context& context) {
+Result<void> store_image_record(Context& context, const ImageRecord& record) {
+  TableEntry entry = TRY(free_image_record(context, record.index));
+  const auto bytes = context.txn.build_table_record({get_bytes(record)});
+  const RecordReference reference =
+      TRY(context.get_allocator(entry.hash.partition).write_record(bytes, context.priority));
+  return store_entry(context.txn, entry, reference, bytes);
+}
+
+Result<std::vector<ImageRecord>> load_image_list(Transaction& txn) {
   std::vector<ImageRecord> images;
-  for (uint32_t index = TRY(load_list_word(context)).first_index; index != 0;
+  for (uint32_t index = TRY(load_list_word(txn)).first_index; index != 0;
        index = images.back().next_index) {
-    const Result<ImageRecord> record = load_image_record(context.txn, index);
+    const Result<ImageRecord> record = load_image_record(txn, index);
     if (!record && record.error().code == ESTALE)
       return make_corruption_error("image {} is in the list, but has no record", index);
     images.push_back(TRY(record));
@@ -62,8 +62,8 @@ Result<std::vector<ImageRecord>> load_image_list(Context& context) {
 }
 
 Result<void> insert_image_record(Context& context, ImageRecord& record) {
-  const ImageListWord word = TRY(load_list_word(context));
-  std::vector<ImageRecord> images = TRY(load_image_list(context));
+  const ImageListWord word = TRY(load_list_word(context.txn));
+  std::vector<ImageRecord> images = TRY(load_image_list(context.txn));
   if (images.size() >= kMaxAttachedImageCount)
     return make_error(EMLINK, "the pool already has {} images", images.size());
   if (word.last_index >= kMaxImageIndex)
@@ -77,8 +77,8 @@ Result<void> insert_image_record(Context& context, ImageRecord& record) {
 }
 
 Result<void> remove_image_record(Context& context, const ImageRecord& record) {
-  ImageListWord word = TRY(load_list_word(context));
-  std::vector<ImageRecord> images = TRY(load_image_list(context));
+  ImageListWord word = TRY(load_list_word(context.txn));
+  std::vector<ImageRecord> images = TRY(load_image_list(context.txn));
   TableEntry entry = TRY(free_image_record(context, record.index));
   TRY(remove_entry(context.txn, entry));
   if (word.first_index == record.index) word.first_index = record.next_index;

@@ -12,8 +12,17 @@ Result<ImageRecord> load_image_record(Transaction& txn, uint64_t index) {
   return decode_image_record(entry.record);
 }
 
+Result<ImageRecord> load_readable_image_record(Transaction& txn, uint64_t index) {
+  const ImageRecord record = TRY(load_image_record(txn, index));
+  if (record.is_revoked()) return make_error(ESTALE);
+  return record;
+}
+
 Result<AttachedImage> AttachedImage::open(Context& context, InodeNumber inode) {
-  FileReader file(context, TRY(load_image_record(context.txn, get_image_index(inode))));
+  const uint32_t index = get_image_index(inode);
+  const auto held_record = context.volume.get_held_images().find_record(index);
+  FileReader file(context,
+                  held_record ? *held_record : TRY(load_readable_image_record(context.txn, index)));
   auto image = TRY(ImageReader::open(file, {PoolOffset{0}, file.record.size}, /*cache_size=*/0));
   return AttachedImage(std::move(file), std::move(image));
 }

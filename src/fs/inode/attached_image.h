@@ -10,10 +10,12 @@ namespace poolfs {
 Result<TableEntry> find_image_entry(Transaction& txn, uint64_t index);
 // Fails with ESTALE if the image has been removed.
 Result<ImageRecord> load_image_record(Transaction& txn, uint64_t index);
+// Fails with ESTALE also if the image has been revoked.
+Result<ImageRecord> load_readable_image_record(Transaction& txn, uint64_t index);
 
-// The image's record is in the attempt's read set, so no result outlives the removal of the image,
-// not even one from the host's cache (R3). All inode numbers and serial numbers are those of the
-// pool, and ImageInode::data_offset is an offset in the image's file.
+// Unless this host holds the image, its record is in the attempt's read set. So no result outlives
+// the removal of the image, not even one from the host's cache (R3). All inode numbers and serial
+// numbers are those of the pool, and ImageInode::data_offset is an offset in the image's file.
 class AttachedImage {
  public:
   // Opens the image that `inode` belongs to.

@@ -1,6 +1,7 @@
 // The inodes of a pool, independent of their names.
 #include <unordered_map>
 
+#include "fs/images/image_attachment.h"
 #include "fs/inode/inode.h"
 #include "fs/inode/permissions.h"
 #include "fs/inode/table_scan.h"
@@ -57,6 +58,10 @@ Result<std::vector<LinkedInode>> TransferSupport::list_inodes(FileSystem& file_s
         return load_word(connection, layout.get_image_checksum_word());
       }));
   inodes.erase(InodeNumber{checksum_word.value});
+  // The link of an image's file is no name either.
+  if (const auto images = list_images(file_system, caller); !is_corruption(images)) {
+    for (const ImageRecord& image : TRY(images)) inodes.erase(image.file);
+  }
   std::vector<LinkedInode> linked_inodes;
   for (const auto& [number, inode] : inodes) {
     if (inode.name_count != 0) linked_inodes.push_back(inode);

@@ -7,6 +7,7 @@
 #include "fs/runtime/context.h"
 #include "fs/runtime/membership.h"
 #include "fs/state/content_cache.h"
+#include "fs/state/held_images.h"
 #include "fs/state/orphan_queue.h"
 #include "fs/state/pending_accesses.h"
 #include "fs/state/read_ahead.h"
@@ -23,7 +24,6 @@ namespace poolfs {
 class Evictor;
 class SnapshotCache;
 class Volume;
-struct ImageRecord;
 
 // What a Volume needs from the layers above it. Each function may run transactions on that Volume.
 class VolumeServices {
@@ -83,6 +83,7 @@ class Volume {
   ContentCache& get_content_cache() { return content_cache_; }
   ReadAhead::Budget& get_read_ahead_budget() { return read_ahead_budget_; }
   UnpinCounter& get_unpin_counter() { return unpin_counter_; }
+  HeldImages& get_held_images() { return held_images_; }
   OrphanQueue& get_orphans() { return orphans_; }
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
   ShardState& get_shard_state(uint32_t line) { return shard_states_.get_state(line); }
@@ -181,6 +182,7 @@ class Volume {
   RetryLimiter retry_limiter_;
   ContentCache content_cache_{options_.content_cache_size};
   ReadAhead::Budget read_ahead_budget_{options_.read_ahead_size / ReadAhead::kChunkSize};
+  HeldImages held_images_;
   OrphanQueue orphans_;
   PendingAccesses pending_accesses_;
   ShardStates shard_states_;

@@ -59,6 +59,7 @@ struct ArchiveEntry {
   std::string extended_attributes{};  // From encode_extended_attributes().
   bool is_hard_link = false;          // A further name of the previous entry.
   bool has_repeated_path = false;     // It or one of its hard links replaces an earlier entry.
+  bool is_image = false;              // A regular file whose content is an attached image.
   bool is_trailer = false;            // The last entry, which repeats the root.
   ContentBuffer content{};
   // Unless it is empty, `content` has only these regions. The last is the empty one at the end.

@@ -23,6 +23,8 @@ constexpr const char* kReplacesBaseKey = "poolfs.replaces_base";
 // Version 1.2 can import two entries of one path in the wrong order. The checksum covers this key
 // if it is present, so that version stops at such an entry.
 constexpr const char* kRepeatedPathKey = "poolfs.repeated_path";
+// The checksum covers this key likewise, so a version without images stops at such an entry.
+constexpr const char* kImageKey = "poolfs.image";
 // One record holds them all, since the key of a pax record cannot hold every name.
 constexpr const char* kExtendedAttributesKey = "poolfs.xattrs";
 
@@ -53,6 +55,7 @@ uint64_t compute_checksum(const ArchiveEntry& entry, uint64_t previous_checksum)
                       entry.is_hard_link);
   visit_extra_fields(entry, [&](const char*, auto value) { text += fmt::format(" {:d}", value); });
   if (entry.has_repeated_path) text += kRepeatedPathKey;
+  if (entry.is_image) text += kImageKey;
   text += entry.extended_attributes;
   for (const auto& [offset, size] : entry.regions) text += fmt::format(" {} {}", offset, size);
   const std::span content = entry.content.get_bytes();
@@ -155,6 +158,7 @@ Header encode_header(const ArchiveEntry& entry, uint64_t checksum) {
   if (!entry.regions.empty()) add_attribute(kSparsePathKey, entry.path);
   if (entry.replaces_base_entry) add_attribute(kReplacesBaseKey, "1");
   if (entry.has_repeated_path) add_attribute(kRepeatedPathKey, "1");
+  if (entry.is_image) add_attribute(kImageKey, "1");
   if (!entry.extended_attributes.empty())
     add_attribute(kExtendedAttributesKey, entry.extended_attributes);
   visit_extra_fields(entry, [&](const char* key, auto value) {
@@ -183,7 +187,8 @@ ArchiveEntry decode_header(archive_entry* header, ExtendedAttributes& values) {
                      .symlink_target = copy_text(archive_entry_symlink(header)),
                      .extended_attributes = values[kExtendedAttributesKey],
                      .is_hard_link = archive_entry_hardlink(header) != nullptr,
-                     .has_repeated_path = values.contains(kRepeatedPathKey)};
+                     .has_repeated_path = values.contains(kRepeatedPathKey),
+                     .is_image = values.contains(kImageKey)};
   if (values.contains(kSparsePathKey)) entry.path = values[kSparsePathKey];
   if (entry.path.ends_with('/')) entry.path.pop_back();
   Attributes& attributes = entry.attributes;

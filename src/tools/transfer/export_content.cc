@@ -68,7 +68,7 @@ Result<void> read_content(File& file, ArchiveEntry& entry) {
   const uint64_t size = entry.attributes.size;
   // Version 1.1 cannot import a sparse entry, so only a file that needs one gets it. Even
   // an allocation that fails takes all free space of $TMPDIR from other programs meanwhile.
-  if (ContentBuffer::exceeds_space_share(size) || !entry.allocate_content(size)) {
+  if (entry.is_image || ContentBuffer::exceeds_space_share(size) || !entry.allocate_content(size)) {
     entry.regions = TRY(find_data_regions(file, size));
     // EIO omits only this file.
     if (const Result<void> result = entry.allocate_content(size); !result)

@@ -179,7 +179,7 @@ class MovedFileExporter {
          directory = new_directories_.find(directory->second.source.parent)) {
       entries.push_back(&directory->second.source.entry);
     }
-    for (; !entries.empty(); entries.pop_back()) TRY(stream_.write_directory(*entries.back()));
+    for (; !entries.empty(); entries.pop_back()) TRY(stream_.write_single_entry(*entries.back()));
     return {};
   }
 

@@ -8,6 +8,7 @@
 #include <unordered_set>
 
 #include "common/thread/parallel_tasks.h"
+#include "format/image_record.h"
 #include "tools/transfer/export_links.h"
 
 namespace poolfs {
@@ -110,7 +111,8 @@ class NameCollector {
     const Result<void> result = export_extended_attributes(file_system_, entry);
     if (!record_damage(result, inode, "the extended attributes")) TRY(result);
     std::vector<DirectoryEntry> children;
-    if (includes_sealed_ || !entry.attributes.is_sealed || inode == kRootInode)
+    if ((includes_sealed_ && get_image_index(inode) == 0) || !entry.attributes.is_sealed ||
+        inode == kRootInode)
       children = TRY(list_children(inode));
     std::ranges::sort(children, {}, &DirectoryEntry::name);
 

@@ -34,7 +34,8 @@ struct SourceNames {
   std::vector<std::string> omissions;
 };
 
-// Without `includes_sealed`, the sealed directories other than the root have no children.
+// Without `includes_sealed`, the sealed directories other than the root have no children. The root
+// of an attached image never has any.
 Result<SourceNames> collect_names(FileSystem& file_system, bool includes_sealed);
 
 }  // namespace poolfs

@@ -5,7 +5,9 @@
 #include <random>
 
 #include "common/thread/parallel_tasks.h"
+#include "format/image_record.h"
 #include "tools/transfer/export_moved_files.h"
+#include "tools/transfer/image_entry.h"
 
 namespace poolfs {
 
@@ -17,11 +19,15 @@ Result<ExportReport> export_pool(FileSystem& file_system, int descriptor, bool i
   std::map<InodeNumber, std::vector<SourceName>> linked_names;
   for (const InodeNumber inode : source.directory_order) {
     const SourceDirectory& directory = source.directories.at(inode);
+    if (get_image_index(inode) != 0) {
+      TRY(export_image(file_system, directory, stream));
+      continue;
+    }
     if (directory.entry.attributes.is_sealed && !includes_sealed && inode != kRootInode) {
       stream.add_sealed_count(1);
       continue;
     }
-    TRY(stream.write_directory(directory.entry));
+    TRY(stream.write_single_entry(directory.entry));
     for (const DirectoryEntry& child : directory.children) {
       if (S_ISDIR(child.type) || S_ISSOCK(child.type)) continue;
       const bool is_linked = source.get_name_count(child.inode) > 1;

@@ -6,8 +6,9 @@
 
 namespace poolfs {
 
-Result<void> ExportStream::write_directory(const ArchiveEntry& entry) {
+Result<void> ExportStream::write_single_entry(const ArchiveEntry& entry) {
   const std::lock_guard lock(mutex_);
+  report_.byte_count += entry.content.get_bytes().size();
   ++report_.entry_count;
   return writer_.write_entry(entry);
 }

@@ -33,7 +33,8 @@ class ExportStream {
   ExportStream(const SourceNames& source, ArchiveWriter writer)
       : source_(source), writer_(std::move(writer)), report_{.omissions = source.omissions} {}
 
-  Result<void> write_directory(const ArchiveEntry& entry);
+  // For a directory or an attached image.
+  Result<void> write_single_entry(const ArchiveEntry& entry);
   // Replaces any earlier entries for `names`, which are hard links.
   Result<void> write_file(ArchiveEntry& entry, std::span<const SourceName> names);
   // States that each name of `source` has been exported. No other call may be running.

@@ -7,6 +7,7 @@
 
 #include "common/thread/parallel_tasks.h"
 #include "tools/transfer/archive_stream.h"
+#include "tools/transfer/image_entry.h"
 #include "tools/transfer/import_directories.h"
 #include "tools/transfer/import_file.h"
 
@@ -135,8 +136,14 @@ class Importer {
   }
 
   Result<void> import_or_omit_file(const LinkedFile& file) {
-    Result<void> result =
-        add_entry_path(file.entry.path, import_file(file_system_, restorer_, directories_, file));
+    const auto attach_image = [&]() -> Result<void> {
+      return import_image(file_system_, TRY(directories_.find_parent_inode(file.entry.path)),
+                          file.entry);
+    };
+    Result<void> result = add_entry_path(
+        file.entry.path, file.entry.is_image
+                             ? retry_after_fence(attach_image)
+                             : import_file(file_system_, restorer_, directories_, file));
     if (result) return {};
     const std::lock_guard lock(mutex_);
     if (result.error().code == EFBIG && TRY(is_droppable(restorer_, directories_, file))) {

@@ -1,6 +1,8 @@
 // Images that one host adds and removes, as another host sees them.
 #include <set>
 
+#include "fs/images/holder_identity.h"
+#include "fs/images/image_holders.h"
 #include "fs/runtime/volume.h"
 #include "fs/transfer_support.h"
 #include "support/commands.h"
@@ -179,6 +181,79 @@ TEST_P(ImageAttachmentTest, HolderDelaysTheRemoval) {
   EXPECT_EQ(REQUIRE(second_.read_file("images/image/file")), "content");
   hold.reset();
   EXPECT_OK(remove_named_image("image"));
+}
+
+TEST_P(ImageAttachmentTest, LostHoldersKeepOnlyTheName) {
+  const uint64_t initial_block_count = count_used_blocks();
+  const InodeNumber root = REQUIRE(add_files("image", {{"file", generate_content(1, kMebibyte)}}));
+  const uint32_t index = get_image_index(root);
+  // So many that some shards need a block, and so that the last one is in any position.
+  constexpr uint32_t kHolderCount = 200;
+  for (uint32_t device = 0; device < kHolderCount; ++device)
+    REQUIRE(add_image_holder(*second_, {}, index, {.device = device}));
+  REQUIRE(add_image_holder(*second_, {}, index, {.device = 0}));
+  EXPECT_EQ(REQUIRE(list_image_holders(*first_, {}, index)).size(), kHolderCount);
+  for (uint32_t device = 1; device < kHolderCount; ++device)
+    REQUIRE(remove_image_holder(*first_, {}, index, {.device = device}));
+
+  REQUIRE(remove_named_image("image"));
+  EXPECT_EQ(count_used_blocks(), initial_block_count);
+  EXPECT_THAT(REQUIRE(first_.list_names("images")), ElementsAre("image"));
+  EXPECT_ERRNO(first_.find_inode("images/image"), ESTALE);
+  EXPECT_ERRNO(second_.read_file("images/image/file"), ESTALE);
+  EXPECT_ERRNO(add_files("image", {}), EEXIST);
+  EXPECT_ERRNO(first_.make_directory("images/image"), EEXIST);
+  EXPECT_ERRNO(first_.remove_directory("images/image"), ESTALE);
+  EXPECT_ERRNO(hold_image(*first_, {}, root), ESTALE);
+  EXPECT_ERRNO(add_image_holder(*first_, {}, index, {.device = 1}), ESTALE);
+
+  REQUIRE(release_image_holder(*second_, {}, index, {.device = 0}));
+  EXPECT_ERRNO(first_.find_inode("images/image"), ENOENT);
+  EXPECT_THAT(list_indices(), IsEmpty());
+}
+
+TEST_P(ImageAttachmentTest, OnlyEvidenceRemovesALostHolder) {
+  const uint32_t index = get_image_index(REQUIRE(add_files("image", {})));
+  const ImageHolder machine = REQUIRE(identify_machine());
+  const ImageHolder other_machine{.boot_id = ~machine.boot_id, .machine_id = ~machine.machine_id};
+  const ImageHolder unknown_machine{.boot_id = ~machine.boot_id};
+  const ImageHolder earlier_boot{.boot_id = ~machine.boot_id, .machine_id = machine.machine_id};
+  for (const ImageHolder& holder : {machine, other_machine, unknown_machine, earlier_boot})
+    REQUIRE(add_image_holder(*second_, {}, index, holder));
+  REQUIRE(remove_gone_holders(*first_, {}, index));
+  EXPECT_THAT(REQUIRE(list_image_holders(*first_, {}, index)),
+              testing::UnorderedElementsAre(machine, other_machine, unknown_machine));
+}
+
+TEST_P(ImageAttachmentTest, RetirementChangesNoResultAndSparesAReplacement) {
+  const uint32_t index = get_image_index(REQUIRE(add_files("image", {{"file", "old"}})));
+  REQUIRE(retire_image(*first_, {}, index, std::chrono::seconds(7)));
+  EXPECT_EQ(REQUIRE(find_image(*second_, {}, directory_, "image")).idle_seconds, 7);
+  EXPECT_EQ(REQUIRE(second_.read_file("images/image/file")), "old");
+  REQUIRE(remove_named_image("image"));
+  REQUIRE(add_files("image", {{"file", "new"}}));
+  EXPECT_ERRNO(remove_image(*second_, {}, directory_, "image", index), ESTALE);
+}
+
+TEST_P(ImageAttachmentTest, CacheTreeAboveAnImageDoesNotEvictIt) {
+  const std::string content = generate_content(1, 4 * kMebibyte);
+  REQUIRE(add_files("image", {{"directory/file", content}}));
+  const uint32_t revoked_index = get_image_index(REQUIRE(add_files("revoked", {})));
+  REQUIRE(add_image_holder(*second_, {}, revoked_index, {}));
+  REQUIRE(remove_named_image("revoked"));
+  REQUIRE(first_->create_cache_tree({}, directory_,
+                                    {.is_independent = true, .max_size = 2 * kMebibyte}));
+  constexpr size_t kEntryCount = 40;
+  for (size_t index = 0; index < kEntryCount; ++index) {
+    REQUIRE(first_->publish_entry({}, directory_, std::to_string(index),
+                                  std::as_bytes(std::span(content)).first(kMebibyte / 10)));
+    REQUIRE(first_->run_maintenance());
+  }
+  EXPECT_LT(REQUIRE(second_.list_names("images")).size(), kEntryCount);
+  EXPECT_TRUE(REQUIRE(second_.read_file("images/image/directory/file")) == content);
+  REQUIRE(remove_named_image("image"));
+  REQUIRE(release_image_holder(*second_, {}, revoked_index, {}));
+  EXPECT_THAT(list_indices(), IsEmpty());
 }
 
 TEST_P(ImageAttachmentTest, FailedAdditionLeavesNothing) {

@@ -28,15 +28,20 @@ SubmountMonitor::SubmountMonitor(FileSystem& file_system, DentryMirror& director
       directories_(directories),
       scanner_(device_number, LoopbackClient::read_node_id) {}
 
+BindingKey SubmountMonitor::resolve_known_names(const Submount& submount) {
+  uint64_t node_id = submount.start_node_id != 0 ? submount.start_node_id : FUSE_ROOT_ID;
+  for (std::string_view names = submount.path; !names.empty();) {
+    const BindingKey key{node_id, take_name(names)};
+    node_id = directories_.find_node_id(key);
+    if (node_id == 0) return key;
+  }
+  return {node_id, {}};
+}
+
 Result<std::vector<SubmountMonitor::MountPath>> SubmountMonitor::list_mount_paths() {
   std::vector<MountPath> paths;
   for (const Submount& submount : TRY(scanner_.list_submounts())) {
-    uint64_t node_id = submount.start_node_id != 0 ? submount.start_node_id : FUSE_ROOT_ID;
-    for (std::string_view names = submount.path; !names.empty();) {
-      const uint64_t child_id = directories_.find_node_id({node_id, take_name(names)});
-      if (child_id == 0) break;
-      node_id = child_id;
-    }
+    const uint64_t node_id = resolve_known_names(submount).parent_id;
     if (MountPath path = directories_.copy_chain(node_id); !path.empty())
       paths.push_back(std::move(path));
   }
@@ -49,6 +54,14 @@ Result<bool> SubmountMonitor::has_mount_in_tree(const BindingKey& key,
   prepare_wait();
   const std::vector<MountPath> paths = TRY(list_mount_paths());
   return std::ranges::any_of(paths, [&](const MountPath& path) { return has_node(path, node_id); });
+}
+
+Result<bool> SubmountMonitor::has_mount_in_sealed_tree(
+    const BindingKey& key, const std::function<bool(uint64_t)>& is_in_tree) {
+  return std::ranges::any_of(TRY(scanner_.list_submounts()), [&](const Submount& submount) {
+    const BindingKey last_key = resolve_known_names(submount);
+    return last_key == key || is_in_tree(last_key.parent_id);
+  });
 }
 
 // It takes no stop token, since the kernel detaches the mounts after an EINTR too.

@@ -22,6 +22,9 @@ class SubmountMonitor {
 
   // True if a mount is at or below the directory that the kernel has under `key`.
   Result<bool> has_mount_in_tree(const BindingKey& key, const PrepareWait& prepare_wait);
+  // Likewise for a sealed directory, which the DentryMirror lacks. `is_in_tree` takes a node ID.
+  Result<bool> has_mount_in_sealed_tree(const BindingKey& key,
+                                        const std::function<bool(uint64_t)>& is_in_tree);
   // Fails with EBUSY if this host's RENAME would break the invariant.
   Result<void> check_rename(const BindingKey& source, const BindingKey& target, RenameMode mode,
                             const PrepareWait& prepare_wait);
@@ -31,6 +34,8 @@ class SubmountMonitor {
   // a file or sealed.
   using MountPath = std::vector<DentryMirror::Link>;
 
+  // Returns the last node on the path of `submount` that the DentryMirror has, and the next name.
+  BindingKey resolve_known_names(const Submount& submount);
   // Reads the mount tables. Returns no empty path.
   Result<std::vector<MountPath>> list_mount_paths();
   void run_updates(const std::stop_token& stop_token);

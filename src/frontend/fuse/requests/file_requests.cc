@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "frontend/caller/syscall_inspection.h"
+#include "frontend/fuse/images/image_holds.h"
 #include "frontend/fuse/lock/running_programs.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/requests/reply_encoding.h"
@@ -218,6 +219,7 @@ Reply PoolHandler::release_handle(const RequestContext& context) {
   lock_owners_.remove_handle(context.node.inode, handle_id);
   const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
   handle->is_released = true;
+  image_holds_->record_use(context.node.inode);
   if (handle->has_set_lock) {
     confirmed_locks_.remove_handle(context.node.inode, handle_id);
     file_cache_.save_or_discard_retained_stores(context.request.prepare_wait);

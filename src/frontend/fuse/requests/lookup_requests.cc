@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include "frontend/caller/syscall_inspection.h"
+#include "frontend/fuse/images/image_holds.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/requests/reply_encoding.h"
 
@@ -41,6 +42,9 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
   const Result<Attributes> child = find_child_in_order(context, key, parent, load_time);
   if (!child) return reply_to_failed_lookup(context, key, child.error());
   TRY(shortcuts_.check_found_child(thread_id, key, *child));
+  const auto image_reference =
+      TRY(image_holds_->acquire_reference(child->inode, context.caller.stop_token));
+  image_holds_->record_name(child->inode, key);
   const bool is_cacheable = TRY(is_name_cacheable(context, *child, parent));
   const bool is_anonymous = uses_anonymous_lookups(thread_id, *child);
   const bool has_sticky_check =
@@ -179,6 +183,8 @@ Reply PoolHandler::look_up_node(const RequestContext& context, const BindingKey&
   }
   const bool is_valid_id = (node_id & kAliasBit) != 0 || node_id == get_primary_id(attributes);
   if (is_handle && (attributes.link_count == 0 || !is_valid_id)) return make_error(ESTALE);
+  const auto image_reference =
+      TRY(image_holds_->acquire_reference(attributes.inode, context.caller.stop_token));
   add_lookup(context, node_id, attributes);
   return context.request.write_reply(
       encode_entry(node_id, report_lookup(context, node_id, attributes)));
@@ -232,6 +238,7 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
 std::shared_ptr<FileNode> PoolHandler::add_lookup(const RequestContext& context, uint64_t node_id,
                                                   const Attributes& attributes) {
   std::shared_ptr<FileNode> file = nodes_.add_lookup(node_id, attributes);
+  if (is_sealed_id(node_id)) image_holds_->add_lookup(attributes.inode);
   const fuse_in_header& header = context.request.header;
   // link_inode() reports the attributes of a LINK, and report_lookup() those of a LOOKUP.
   if (file && header.opcode != FUSE_LINK && header.opcode != FUSE_LOOKUP) {

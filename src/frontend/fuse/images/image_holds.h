@@ -1,0 +1,74 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "frontend/mount_api/node_id.h"
+#include "fs/images/image_holders.h"
+
+namespace poolfs::fuse {
+
+// Invariant: the mount holds an image while the kernel has any node of it, or is about to get one.
+// A cached child, a working directory, an open file and a bind mount all delay a FORGET.
+// Thread-safe.
+class ImageHolds {
+ public:
+  using Clock = std::chrono::steady_clock;
+  struct Name {
+    uint64_t parent_id = 0;
+    std::string name;
+
+    auto operator<=>(const Name&) const = default;
+  };
+  struct Use {
+    uint64_t lookup_count = 0;  // Of all its nodes, including the replies that are being prepared.
+    Clock::time_point last_time;
+    std::set<Name> names{};  // Under which the kernel may have the root.
+  };
+  // Counts as one lookup.
+  using Reference = std::shared_ptr<void>;
+
+  // Removes the holders that earlier mounts of this machine have left.
+  ImageHolds(FileSystem& file_system, dev_t device);
+  ImageHolds(const ImageHolds&) = delete;
+  ImageHolds& operator=(const ImageHolds&) = delete;
+  // Releases the images if the kernel has destroyed the superblock. Otherwise their holder is lost.
+  ~ImageHolds();
+
+  // These five do nothing unless `inode` belongs to an image.
+  // Must precede add_lookup(), unless the request's own node is in the same image.
+  Result<Reference> acquire_reference(InodeNumber inode, const std::stop_token& stop_token);
+  void add_lookup(InodeNumber inode);
+  void forget_lookups(InodeNumber inode, uint64_t lookup_count);
+  void record_name(InodeNumber inode, const BindingKey& key);
+  void record_use(InodeNumber inode);
+
+  // Returns the images that have lookups, by index.
+  std::map<uint32_t, Use> copy_uses();
+  // Releases the others. One thread calls this.
+  Result<void> release_forgotten_images(const std::stop_token& stop_token);
+
+ private:
+  enum class State { kReleased, kChanging, kHeld };
+  struct Hold {
+    Use use;
+    // With kReleased, a call that has failed may have left the holder in the pool.
+    State state = State::kReleased;
+    std::optional<File> file{};  // Only the thread that has set kChanging uses it.
+  };
+
+  void update_use(InodeNumber inode, const auto& update);
+  // Runs `change` without `lock`. Only then does the state become `new_state`.
+  Result<void> change_hold(std::unique_lock<std::mutex>& lock, Hold& hold, State new_state,
+                           const std::function<Result<void>()>& change);
+
+  FileSystem& file_system_;
+  const Result<ImageHolder> holder_;
+  std::mutex mutex_;
+  std::condition_variable_any state_change_;
+  std::map<uint32_t, Hold> holds_;
+};
+
+}  // namespace poolfs::fuse
