@@ -32,7 +32,8 @@ struct FormatOptions {
   uint32_t stripe_size = 128 << 10;
   // From this member count on, member 0 holds no file data, which would delay every operation.
   uint32_t min_count_for_metadata_member = 5;
-  // Makes most operations of a partitioned pool involve several partitions.
+  // Makes most operations of a partitioned pool involve several partitions, and half of their
+  // commits ordered.
   bool places_inodes_at_random = false;
 };
 

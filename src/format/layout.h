@@ -260,6 +260,8 @@ class Layout {
   PoolOffset get_overflow_root_word(WorkerIndex worker) const { return get_worker_word(worker, 3); }
   // Only in a partitioned pool. See txn/protocol.h.
   PoolOffset get_partition_set_word(WorkerIndex worker) const { return get_worker_word(worker, 4); }
+  // Only in a partitioned pool. See txn/vote_commit.h.
+  PoolOffset get_vote_word(WorkerIndex worker) const { return get_worker_word(worker, 5); }
   // The units that `worker` took from the bitmap minus those that it returned, modulo 2^64. In a
   // partitioned pool, all workers with equal indices modulo kUsageLineCount share the word.
   PoolOffset get_usage_word(WorkerIndex worker, Heap heap) const {

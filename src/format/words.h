@@ -35,9 +35,10 @@ constexpr TransactionId get_transaction_id(const Word& word) {
 inline constexpr uint64_t kWordStateMask = 3;
 constexpr bool is_clean(const Word& word) { return (word.tag & kWordStateMask) == 0; }
 
-// A status word has the ID of its worker's latest transaction, and the value {done: 1, count:
-// 32}.
+// A status word has the ID of its worker's latest transaction, and the value {voting: 1, done: 1,
+// count: 32}.
 inline constexpr uint64_t kStatusDone = uint64_t{1} << 32;
+inline constexpr uint64_t kStatusVoting = uint64_t{1} << 33;  // See txn/vote_commit.h.
 
 struct DescriptorEntry {
   Word expected;

@@ -87,11 +87,12 @@ size_t Transaction::append_commit(auto& batch) {
     const auto segment = find_segment(layout, rest, rest.front());
     batch.push_back(PoolOperation::make_store(
         layout.get_status_word(get_segment_area(layout, transaction_id, segment)),
-        make_word(segment.size(), transaction_id, WordState::kClean)));
+        make_word(segment.size() | (is_voting_ ? kStatusVoting : 0), transaction_id,
+                  WordState::kClean)));
     append_descriptor_writes(batch, layout, transaction_id, segment, partitions);
     rest = rest.subspan(segment.size());
   }
-  append_commit_operations(batch, get_layout(), transaction_id, entries_, 0);
+  if (!is_voting_) append_commit_operations(batch, layout, transaction_id, entries_, 0);
   return comparison_end;
 }
 
@@ -157,6 +158,7 @@ Result<void> Transaction::commit() {
     if (metadata_cache_ != nullptr)
       refresh_global_words(PriorityRequest::get_address(get_layout()), PriorityRequest::kWordCount);
   }
+  if (get_layout().is_partitioned()) TRY(select_commit_protocol());
   auto progress = execute_commit();
   has_failed_comparisons_ =
       metadata_cache_ != nullptr && progress == CommitProgress::kComparisonFailed;
@@ -173,7 +175,8 @@ Result<void> Transaction::commit() {
   if (progress != CommitProgress::kCompleted) {
     // From here on the transaction may commit, so no interrupt may end the wait for its outcome.
     const std::stop_token* stop_token = connection_.exchange_stop_token(nullptr);
-    auto outcome = resolve_commit(progress ? std::optional(*progress) : std::nullopt);
+    const auto known_progress = progress ? std::optional(*progress) : std::nullopt;
+    auto outcome = is_voting_ ? resolve_votes(known_progress) : resolve_commit(known_progress);
     connection_.exchange_stop_token(stop_token);
     if (!outcome && get_retry_reason(outcome) != RetryReason::kConflict) {
       abandon_commit();

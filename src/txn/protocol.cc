@@ -5,6 +5,7 @@
 
 #include "txn/commit_operations.h"
 #include "txn/damaged_intents.h"
+#include "txn/vote_commit.h"
 
 namespace poolfs {
 namespace {
@@ -142,7 +143,8 @@ Result<std::vector<Status>> load_statuses(ReconnectingConnection& connection, Wo
 Result<std::vector<DescriptorEntry>> copy_descriptors(ReconnectingConnection& connection,
                                                       std::span<const Status> statuses) {
   const auto count_entries = [](const Status& status) {
-    return std::min<uint64_t>(status.word.value & ~kStatusDone, kMaxTransactionWords);
+    return std::min<uint64_t>(status.word.value & ~(kStatusDone | kStatusVoting),
+                              kMaxTransactionWords);
   };
   size_t entry_count = 0;
   for (const Status& status : statuses) entry_count += count_entries(status);
@@ -159,18 +161,29 @@ Result<std::vector<DescriptorEntry>> copy_descriptors(ReconnectingConnection& co
   return entries;
 }
 
-// Returns the partitions of the transaction, which has had a write intent in `partition`. The
-// result is wrong only if the worker's status word there has a later ID.
-Result<PartitionSet> load_partition_set(ReconnectingConnection& connection,
-                                        TransactionId transaction_id, PartitionIndex partition) {
+struct TransactionKind {
+  PartitionSet partitions;
+  bool is_voting = false;
+};
+
+// For a transaction that has had a write intent in `partition`. The result is wrong only if the
+// worker's status word there has a later ID.
+Result<TransactionKind> load_transaction_kind(ReconnectingConnection& connection,
+                                              TransactionId transaction_id,
+                                              PartitionIndex partition) {
   const Layout& layout = connection.get_layout();
   const PartitionSet own_partition = PartitionSet::make(partition);
-  if (!layout.is_partitioned()) return own_partition;
+  if (!layout.is_partitioned()) return TransactionKind{own_partition};
   const WorkerIndex area =
       layout.get_worker_area(get_transaction_worker(transaction_id), partition);
-  const Word word = TRY(load_raw_word(connection, layout.get_partition_set_word(area)));
-  if (get_transaction_id(word) != transaction_id) return own_partition;
-  return PartitionSet{word.value & layout.get_partitions().bits} | own_partition;
+  Word status;
+  Word set;
+  std::array loads = {PoolOperation::make_load(layout.get_status_word(area), {&status, 1}),
+                      PoolOperation::make_load(layout.get_partition_set_word(area), {&set, 1})};
+  TRY(connection.execute_reads(loads));
+  if (get_transaction_id(set) != transaction_id) return TransactionKind{own_partition};
+  return TransactionKind{PartitionSet{set.value & layout.get_partitions().bits} | own_partition,
+                         (status.value & kStatusVoting) != 0};
 }
 
 Result<void> help_transaction(ReconnectingConnection& connection, TransactionId transaction_id,
@@ -178,7 +191,9 @@ Result<void> help_transaction(ReconnectingConnection& connection, TransactionId 
   const Layout& layout = connection.get_layout();
   const WorkerIndex worker = get_transaction_worker(transaction_id);
   if (static_cast<uint32_t>(worker) >= layout.get_worker_count()) return {};
-  const PartitionSet partitions = TRY(load_partition_set(connection, transaction_id, partition));
+  const TransactionKind kind = TRY(load_transaction_kind(connection, transaction_id, partition));
+  // The other segments of a voting transaction may not have arrived yet.
+  const PartitionSet partitions = kind.is_voting ? PartitionSet::make(partition) : kind.partitions;
   const auto is_current = [transaction_id](const Status& status) {
     return get_transaction_id(status.word) == transaction_id;
   };
@@ -197,6 +212,10 @@ Result<void> help_transaction(ReconnectingConnection& connection, TransactionId 
     return {};
   }
   connection.add_count(Counter::kHelps);
+  if (kind.is_voting) {
+    return clean_voted_segments(connection, transaction_id, kind.partitions, entries,
+                                TRY(force_votes(connection, transaction_id, kind.partitions)));
+  }
   TRY(drive_transaction(connection, transaction_id, entries));
   return {};
 }

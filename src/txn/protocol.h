@@ -15,6 +15,8 @@
 //    Every payload and descriptor is stored before the first write intent.
 // 6. A write intent can outlive the cleanup of a primary in another partition. So no reader may use
 //    the old value of a write intent, and the status word beside the primary keeps the outcome.
+//
+// txn/vote_commit.h has a faster commit for several partitions, which is not lock-free by itself.
 #pragma once
 
 #include <vector>

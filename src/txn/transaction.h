@@ -261,7 +261,13 @@ class Transaction {
   };
 
   // How far the batch of a commit got.
-  enum class CommitProgress { kComparisonFailed, kCasFailed, kFirstSegmentPlaced, kCompleted };
+  enum class CommitProgress {
+    kComparisonFailed,
+    kCasFailed,
+    kFirstSegmentPlaced,
+    kVoted,
+    kCompleted
+  };
 
   // `access_hashes_` has one byte per hash value: 0 if no access has that hash, or else a guess of
   // 1 + its index.
@@ -310,6 +316,10 @@ class Transaction {
   Result<CommitProgress> execute_commit();
   Result<CommitProgress> execute_partitioned_commit();
   Result<size_t> execute_commit_batch();
+  // Sets `is_voting_`, and loads the vote words that the commit must expect.
+  Result<void> select_commit_protocol();
+  void append_votes();
+  Result<void> resolve_votes(std::optional<CommitProgress> progress);
   void sort_entries();
   void update_cache();
   void append_hazard(auto& batch) const {
@@ -337,6 +347,9 @@ class Transaction {
   ConflictHistory history_;
   ConflictHistory resumed_history_;
   PriorityRequest priority_request_{connection_};
+  bool is_voting_ = false;  // The latest commit follows txn/vote_commit.h.
+  PartitionSet known_vote_partitions_;
+  std::vector<Word> votes_;  // By partition. A helper may have changed one since.
   bool was_rolled_back_ = false;
   bool has_failed_comparisons_ = false;  // `batch_` is a commit that ended at them.
   bool has_abandoned_commit_ = false;

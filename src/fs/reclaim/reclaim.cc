@@ -144,8 +144,8 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
 
 // reclaim_scanned_slots() for `slots` of one partition.
 Result<void> reclaim_in_partition(Volume& volume, const std::stop_token& stop_token,
-                                   std::span<const SlotWord> slots, ReclaimProgress& progress,
-                                   const WorkerLease* writer) {
+                                  std::span<const SlotWord> slots, ReclaimProgress& progress,
+                                  const WorkerLease* writer) {
   const auto partitions = PartitionSet::make(volume.get_layout().get_partition(slots.front().slot));
   const auto protected_inodes =
       TRY(volume.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
@@ -204,7 +204,9 @@ Result<void> reclaim_scanned_slots(Volume& volume, const std::stop_token& stop_t
 
 Result<void> reclaim_slots(Volume& volume, const std::stop_token& stop_token,
                            std::vector<SlotIndex> slots, ReclaimProgress& progress) {
-  const auto get_partition = [&](SlotIndex slot) { return volume.get_layout().get_partition(slot); };
+  const auto get_partition = [&](SlotIndex slot) {
+    return volume.get_layout().get_partition(slot);
+  };
   for (const auto part : group_by_partition(std::span(slots), kSlotsPerHazardScan, get_partition)) {
     std::vector<SlotIndex> pending(part.begin(), part.end());
     while (!pending.empty()) {
