@@ -8,8 +8,9 @@ Result<std::vector<Word>> load_votes(ReconnectingConnection& connection, WorkerI
   std::vector<Word> votes(partitions.size());
   std::vector<PoolOperation> loads;
   for (const PartitionIndex partition : partitions) {
-    loads.push_back(PoolOperation::make_load(
-        layout.get_vote_word(layout.get_worker_area(worker, partition)), {&votes[loads.size()], 1}));
+    loads.push_back(
+        PoolOperation::make_load(layout.get_vote_word(layout.get_worker_area(worker, partition)),
+                                 {&votes[loads.size()], 1}));
   }
   TRY(connection.execute_reads(loads));
   return votes;
@@ -28,8 +29,9 @@ Result<bool> force_votes(ReconnectingConnection& connection, TransactionId trans
       const Word& word = *vote++;
       if (word == make_vote(transaction_id, true)) continue;
       if (get_transaction_sequence(get_transaction_id(word)) >= sequence) return false;
-      refusal = PoolOperation::make_cas(layout.get_vote_word(layout.get_worker_area(worker, partition)),
-                                        word, make_vote(transaction_id, false), true);
+      refusal =
+          PoolOperation::make_cas(layout.get_vote_word(layout.get_worker_area(worker, partition)),
+                                  word, make_vote(transaction_id, false), true);
     }
     if (!refusal) return true;
     auto result = connection.execute({&*refusal, 1});
@@ -54,10 +56,10 @@ Result<void> clean_voted_segments(ReconnectingConnection& connection, Transactio
           make_word(status | kStatusDone, transaction_id, WordState::kClean)));
     }
     for (const DescriptorEntry& entry : segment) {
-      batch.push_back(PoolOperation::make_cas(
-          entry.address, make_write_intent(entry, transaction_id),
-          make_word(is_committed ? entry.new_value : entry.expected.value, transaction_id,
-                    WordState::kClean)));
+      batch.push_back(
+          PoolOperation::make_cas(entry.address, make_write_intent(entry, transaction_id),
+                                  make_word(is_committed ? entry.new_value : entry.expected.value,
+                                            transaction_id, WordState::kClean)));
     }
     entries = entries.subspan(segment.size());
   }
