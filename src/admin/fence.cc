@@ -72,6 +72,7 @@ Result<FenceOutcome> fence_host(const std::shared_ptr<Pool>& pool, uint32_t host
     return FenceOutcome::kExpired;
   }
   if (is_invalid) {
+    TRY(copy_host_record(connection, index));
     if (pool->is_remote() && record.incarnation != 0)
       TRY(connection.revoke_with_retries(record.incarnation));
     if (!TRY(reset_host_record(connection, index, word))) return make_changed_record_error(index);

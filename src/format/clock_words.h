@@ -20,7 +20,9 @@ struct ClockWord {
   Timestamp time = 0;
   uint8_t generation = 0;
 
-  static PoolOffset get_address(const Layout& layout) { return layout.get_global_word(4); }
+  static PoolOffset get_address(const Layout& layout, PartitionIndex partition = {}) {
+    return layout.get_global_word(4, partition);
+  }
   static ClockWord decode(uint64_t value) {
     return {clamp_pool_time(static_cast<Timestamp>(value & ~kClockCounterMask)),
             static_cast<uint8_t>(value)};

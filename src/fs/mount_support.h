@@ -47,6 +47,9 @@ class MountSupport {
   // FileSystem::get_attributes().
   static Result<DirectoryState> get_directory_state(FileSystem& file_system, const Caller& caller,
                                                     InodeNumber directory);
+  // About the cost of FileSystem::get_space_usage(), in units of that of a pool for 256 hosts, and
+  // at least 1.
+  static uint32_t get_space_sample_cost(const FileSystem& file_system);
   // The time without a heartbeat after which a host expires, and others can break its locks.
   static std::chrono::milliseconds get_lease(const FileSystem& file_system);
   // The time since the start of the latest heartbeat that has succeeded.

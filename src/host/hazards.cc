@@ -37,8 +37,7 @@ void HazardTable::release_uncleared_slot(HazardSlot& slot) {
 
 // The slots leave `free_slots` while they are being cleared. Otherwise an open could take one and
 // set it, and the clearing write could arrive later and remove that protection.
-Result<void> HazardTable::clear_slots(ReconnectingConnection& connection, PartitionSet partitions,
-                                      std::vector<PoolOperation> batch) {
+Result<void> HazardTable::clear_slots(ReconnectingConnection& connection, PartitionSet partitions) {
   static constexpr InodeNumber kEmptySlot{};
   std::unique_lock lock(mutex_);
   // An abandoned batch may still set a slot. A heartbeat does not wait for such batches, so its
@@ -56,6 +55,8 @@ Result<void> HazardTable::clear_slots(ReconnectingConnection& connection, Partit
   }
   lock.unlock();
   const HostIndex host = connection.get_pool_context().host.value_or(HostIndex{});
+  std::vector<PoolOperation> batch;
+  batch.reserve(slots.size());
   for (const HazardSlot* slot : slots) {
     batch.push_back(PoolOperation::make_write(
         connection.get_layout().get_hazard_slot(host, slot->index, slot->partition),

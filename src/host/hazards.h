@@ -32,10 +32,8 @@ class HazardTable {
   // Frees `slot` without writing to the pool. Its old inode stays protected until the slot's next
   // user overwrites it, or clear_slots() clears it.
   void release_uncleared_slot(HazardSlot& slot);
-  // Sends `batch`, which writes to the private area of the connection's host, followed by the
-  // writes that clear the uncleared slots of `partitions`. Sends nothing if both are empty.
-  Result<void> clear_slots(ReconnectingConnection& connection, PartitionSet partitions,
-                           std::vector<PoolOperation> batch = {});
+  // Clears the uncleared slots of `partitions`. Sends nothing if there is none.
+  Result<void> clear_slots(ReconnectingConnection& connection, PartitionSet partitions);
   // Returns the content of each slot of `partition` that has ever been used.
   std::vector<InodeNumber> copy_slots(PartitionIndex partition);
 

@@ -9,29 +9,31 @@
 #include "host/loan_record.h"
 #include "host/pool_features.h"
 #include "host/pool_level.h"
+#include "host/record_wait.h"
 #include "txn/damaged_intents.h"
 
 namespace poolfs {
 namespace {
 
 constexpr uint32_t kMinHazardCount = 16;
-// A join waits this long for a free record, up to kMaxRecordWaitCount times. A record that another
-// host is recovering looks live, and is free soon afterwards.
-constexpr std::chrono::milliseconds kRecordWait{100};
-constexpr int kMaxRecordWaitCount = 50;
+// A join that loses this many records of one copy of the table loads the table again.
+constexpr int kMaxClaimsPerLoad = 8;
 
-// Declares dead every host whose process on this machine is gone.
-Result<void> declare_gone_hosts(ReconnectingConnection& connection) {
+// Declares dead every fenced host, and every host whose process on this machine is gone. Returns
+// the host table after that.
+Result<std::vector<HostWords>> declare_gone_hosts(ReconnectingConnection& connection) {
   Environment& environment = connection.get_pool_context().environment;
-  const auto hosts = TRY(load_host_table(connection));
+  auto hosts = TRY(load_host_table(connection));
   for (uint32_t index = 0; index < hosts.size(); ++index) {
     const HostRecord record = hosts[index].get_record();
     if (record.state == HostState::kFenced ||
         (record.is_joined() && environment.probe_liveness(record.incarnation) == Liveness::kGone)) {
       TRY(declare_dead(connection, HostIndex{index}, record.incarnation));
+      hosts[index].record_word = TRY(
+          load_word_or_damage(connection, connection.get_layout().get_host_word(HostIndex{index})));
     }
   }
-  return {};
+  return hosts;
 }
 
 // Refuses to join beside an older host. Version 1.0 caches names that this host renames without
@@ -50,15 +52,37 @@ Result<void> check_host_versions(ReconnectingConnection& connection,
                     connection.get_pool_context().pool->get_location(), older_host - hosts.begin());
 }
 
-// Prefers a dead record, whose space is otherwise unavailable.
+// Prefers a dead record, whose space is otherwise unavailable. `random` selects one of that state,
+// and 0 the first.
 std::optional<HostIndex> select_record(std::span<const HostWords> hosts,
-                                       const std::vector<bool>& is_damaged) {
+                                       const std::vector<bool>& is_excluded, uint64_t random) {
+  std::vector<HostIndex> candidates;
   for (const HostState state : {HostState::kDead, HostState::kFree}) {
     for (uint32_t index = 0; index < hosts.size(); ++index) {
-      if (hosts[index].get_record().state == state && !is_damaged[index]) return HostIndex{index};
+      if (hosts[index].get_record().state == state && !is_excluded[index])
+        candidates.push_back(HostIndex{index});
     }
+    if (!candidates.empty()) return candidates[random % candidates.size()];
   }
   return std::nullopt;
+}
+
+// Returns false if another process was first.
+Result<bool> take_record(ReconnectingConnection& connection, HostIndex index, const Word& expected,
+                         const HostRecord& record) {
+  const PoolOffset address = connection.get_layout().get_host_word(index);
+  TRY(swap_word(connection, address, expected, record.encode()));
+  if (!HostRecord::decode(TRY(load_word(connection, address)).value)
+           .is_joined_as(record.incarnation))
+    return false;
+  if (const Result<void> support = confirm_level(connection, get_highest_level()); !support) {
+    // A host of the active level recovers the record.
+    if (support.error().code == EPROTONOSUPPORT)
+      TRY(declare_dead(connection, index, record.incarnation));
+    return tl::make_unexpected(support.error());
+  }
+  TRY(copy_host_record(connection, index));
+  return true;
 }
 
 void log_damaged_record(const ReconnectingConnection& connection, HostIndex index,
@@ -85,25 +109,16 @@ Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, Ho
   // Lock the state file before claiming the record. After a crash at any later point, other
   // processes find the file unlocked, which proves that the record's owner is gone.
   auto liveness_lock = TRY(environment.acquire_liveness_lock(incarnation));
-  const PoolOffset address = connection.get_layout().get_host_word(index);
   const HostRecord record{HostState::kLive, connection.is_remote(), incarnation};
   // Disable interrupts. A CAS whose wait was interrupted could still run, and leave a live record
   // without a process.
   const std::stop_token* stop_token = connection.exchange_stop_token(nullptr);
-  auto new_word = swap_word(connection, address, word, record.encode()).and_then([&](bool) {
-    return load_word(connection, address);
-  });
+  const Result<bool> is_claimed = take_record(connection, index, word, record);
   connection.exchange_stop_token(stop_token);
-  if (!HostRecord::decode(TRY(std::move(new_word)).value).is_joined_as(incarnation)) {
+  if (!TRY(is_claimed)) {
     environment.remove_liveness_evidence(incarnation);
     return nullptr;
   }
-  if (const Result<void> support = confirm_level(connection, get_highest_level()); !support) {
-    // A host of the active level recovers the record.
-    if (support.error().code == EPROTONOSUPPORT) TRY(declare_dead(connection, index, incarnation));
-    return tl::make_unexpected(support.error());
-  }
-  TRY(copy_host_record(connection, index));
   auto host = std::make_unique<Host>(connection, index, incarnation, std::move(liveness_lock));
   auto heartbeat =
       PoolOperation::make_store(connection.get_layout().get_heartbeat(index),
@@ -122,10 +137,14 @@ Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, Ho
 
 Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
   std::vector<bool> is_damaged(connection.get_layout().get_geometry().max_hosts);
-  for (int wait_count = 0;;) {
+  std::optional<RecordWait> record_wait;
+  // Hosts that join one after another get the indices 0, 1, 2. Those that join at once would all
+  // compete for the same record, so a host that has lost one continues at random.
+  // The index selects the home partition, so hosts of a partitioned pool start at random.
+  bool is_random = connection.get_layout().is_partitioned();
+  while (true) {
     TRY(connection.verify_pool_identity());
-    TRY(declare_gone_hosts(connection));
-    const auto hosts = TRY(load_host_table(connection));
+    const auto hosts = TRY(declare_gone_hosts(connection));
     // Check again after loading the records. A later mkfs gives them new transaction IDs, so the
     // CAS in claim() cannot succeed in another pool.
     TRY(connection.verify_pool_identity());
@@ -137,12 +156,9 @@ Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
       log_damaged_record(connection, HostIndex{index},
                          "its state is invalid, and `poolfs fence --powered-off` resets it");
     }
-    const std::optional<HostIndex> index = select_record(hosts, is_damaged);
-    if (!index && ++wait_count <= kMaxRecordWaitCount) {
-      connection.get_pool_context().environment.sleep_for(kRecordWait);
-      continue;
-    }
-    if (!index) {
+    if (!select_record(hosts, is_damaged, 0)) {
+      if (!record_wait) record_wait.emplace(connection);
+      if (TRY(record_wait->wait_for_record())) continue;
       const auto damaged_count = std::ranges::count(is_damaged, true);
       return make_error(
           EUSERS,
@@ -151,13 +167,21 @@ Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
           connection.get_pool_context().pool->get_location(), hosts.size(),
           damaged_count == 0 ? "" : fmt::format(" or damaged ({})", damaged_count));
     }
-    const HostWords& words = hosts[static_cast<uint32_t>(*index)];
-    auto host = claim(connection, *index, words.record_word, "");
-    // Like any recovery, this makes the evictor count what the dead host has not reported.
-    if (host && *host && words.get_record().state == HostState::kDead)
-      (*host)->monitor_connection_.add_count(Counter::kRecoveredHosts);
-    if (host ? *host != nullptr : host.error().code != EUCLEAN) return host;
-    if (!host) is_damaged[static_cast<uint32_t>(*index)] = true;
+    std::vector<bool> is_excluded = is_damaged;
+    for (int count = 0; count < kMaxClaimsPerLoad; ++count) {
+      const auto index =
+          select_record(hosts, is_excluded, is_random ? connection.generate_random() : 0);
+      if (!index) break;
+      const HostWords& words = hosts[static_cast<uint32_t>(*index)];
+      auto host = claim(connection, *index, words.record_word, "");
+      // Like any recovery, this makes the evictor count what the dead host has not reported.
+      if (host && *host && words.get_record().state == HostState::kDead)
+        (*host)->monitor_connection_.add_count(Counter::kRecoveredHosts);
+      if (host ? *host != nullptr : host.error().code != EUCLEAN) return host;
+      is_excluded[static_cast<uint32_t>(*index)] = true;
+      if (host) is_random = true;
+      if (!host) is_damaged[static_cast<uint32_t>(*index)] = true;
+    }
   }
 }
 
@@ -236,10 +260,12 @@ Result<void> Host::write_info(ReconnectingConnection& connection, std::string_vi
 }
 
 Result<void> Host::expire_own_record() {
-  const Word word = TRY(load_word(monitor_connection_, pool_context_.layout.get_host_word(index_)));
-  if (!pool_context_.confirm_membership(word)) return request_retry(RetryReason::kFenced);
-  TRY(change_host_state(monitor_connection_, index_, word, HostState::kExpired));
-  return {};
+  while (true) {
+    const Word word =
+        TRY(load_word(monitor_connection_, pool_context_.layout.get_host_word(index_)));
+    if (!pool_context_.confirm_membership(word)) return request_retry(RetryReason::kFenced);
+    if (TRY(change_host_state(monitor_connection_, index_, word, HostState::kExpired))) return {};
+  }
 }
 
 Result<void> Host::leave() {

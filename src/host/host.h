@@ -16,8 +16,8 @@ class Host {
  public:
   using LoanHandler = std::function<Result<void>(Host&)>;
 
-  // Claims a dead or free record, and skips those whose workers are damaged. `connection` belongs
-  // to no host.
+  // Claims a dead or free record, and skips those whose workers are damaged. If there is none, it
+  // fences a remote host whose heartbeat is over a lease old. `connection` belongs to no host.
   static Result<std::unique_ptr<Host>> join(ReconnectingConnection& connection);
   // Frees what the host holds if it is dead. Returns false if it is not, or if another host was
   // first. Without `complete_loan`, a host that has a LoanRecord stays dead, for a mount to

@@ -91,12 +91,11 @@ Result<void> copy_host_record(ReconnectingConnection& connection, HostIndex host
     }
     TRY(load_batch_or_damage(connection, batch));
     const Word record = TRY(load_word_or_damage(connection, layout.get_host_word(host)));
-    const Word desired = make_word(
-        record.value,
-        make_transaction_id(kNoWorker, connection.get_pool_context().environment.generate_random()),
-        WordState::kClean);
+    const Word desired = make_single_word(connection.get_pool_context().environment, record.value);
     for (size_t index = 0; index < batch.size(); ++index)
       batch[index] = PoolOperation::make_cas(batch[index].offset, copies[index], desired);
+    // Raises all high-water marks, so that a member from before a join or a leave is refused.
+    connection.add_dependency(layout.get_partitions());
     auto result = connection.execute(batch);
     if (get_retry_reason(result) == RetryReason::kConnectionBroken) continue;
     TRY(std::move(result));

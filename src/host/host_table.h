@@ -43,6 +43,16 @@ Result<void> copy_host_record(ReconnectingConnection& connection, HostIndex host
 // Returns an encoded Heartbeat for each host.
 Result<std::vector<Word>> load_heartbeats(ReconnectingConnection& connection);
 
+// Returns a word with `value` for a CAS without a descriptor, as swap_word() makes it.
+inline Word make_single_word(Environment& environment, uint64_t value) {
+  return make_word(value, make_transaction_id(kNoWorker, environment.generate_random()),
+                   WordState::kClean);
+}
+
+inline std::chrono::nanoseconds get_lease(const Layout& layout) {
+  return std::chrono::milliseconds(layout.get_geometry().lease_milliseconds);
+}
+
 // Returns false if the record no longer held `expected`, or if the outcome is unknown.
 Result<bool> change_host_state(ReconnectingConnection& connection, HostIndex host,
                                const Word& expected, HostState state);

@@ -2,24 +2,25 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "common/thread/interruptible_sleep.h"
 #include "metrics/cache_metrics.h"
-#include "metrics/space_warnings.h"
 
 namespace poolfs {
 namespace {
 
 constexpr std::chrono::seconds kSampleInterval{5};
-// A sample reads 200 kB of a pool for 256 hosts.
-constexpr std::chrono::seconds kRemoteSampleInterval{20};
-constexpr std::chrono::seconds kTreeSampleInterval{5};
+// A sample of the space reads 200 kB of a pool for 256 hosts.
+constexpr uint32_t kIntervalsPerRemoteSpaceSample = 4;
 constexpr std::array kSeriousErrors = {EIO, ENOSPC, EFBIG, ENFILE};
 
 }  // namespace
 
 Result<std::unique_ptr<MountMonitor>> MountMonitor::start(FileSystem& file_system,
                                                           const LatencyHistograms& latencies,
-                                                          const std::string& metrics_address) {
+                                                          const std::string& metrics_address,
+                                                          uint32_t sample_cost) {
   std::unique_ptr<MountMonitor> monitor(new MountMonitor(file_system));
   if (!metrics_address.empty()) {
     MetricSources sources = {
@@ -28,24 +29,32 @@ Result<std::unique_ptr<MountMonitor>> MountMonitor::start(FileSystem& file_syste
         .collect_samples = std::bind_front(&MountMonitor::collect_samples, monitor.get())};
     monitor->endpoint_ = TRY(MetricsEndpoint::start(metrics_address, std::move(sources)));
   }
-  monitor->sampler_ = std::jthread(std::bind_front(&MountMonitor::sample_space, monitor.get()));
   monitor->has_endpoint_ = !metrics_address.empty();
-  monitor->tree_sampler_ =
-      std::jthread(std::bind_front(&MountMonitor::sample_trees_and_errors, monitor.get()));
+  monitor->sampler_ =
+      std::jthread(std::bind_front(&MountMonitor::run_sampler, monitor.get(), sample_cost));
   return monitor;
 }
 
-void MountMonitor::sample_space(const std::stop_token& stop_token) {
+void MountMonitor::run_sampler(uint32_t sample_cost, const std::stop_token& stop_token) {
+  const uint32_t period =
+      file_system_.is_remote() ? kIntervalsPerRemoteSpaceSample * sample_cost : 1;
+  // The hosts of a large farm, which start together, must not all take a costly sample at once.
+  uint32_t count = sample_cost > 1 && !has_endpoint_ ? std::random_device()() % period : 0;
   SpaceWarnings warnings;
-  const auto interval = file_system_.is_remote() ? kRemoteSampleInterval : kSampleInterval;
+  std::string stored_failures;
   do {
-    const Result<SpaceUsage> space = file_system_.get_space_usage({.stop_token = stop_token});
-    if (space) {
-      for (const std::string& warning : warnings.update_usage(*space)) spdlog::warn("{}", warning);
-    }
-    const std::lock_guard lock(mutex_);
-    space_ = space ? std::optional(*space) : std::nullopt;
-  } while (sleep_unless_stopped(interval, stop_token));
+    if (count++ % period == 0) sample_space(warnings, stop_token);
+    sample_trees_and_errors(stored_failures, stop_token);
+  } while (sleep_unless_stopped(kSampleInterval, stop_token));
+}
+
+void MountMonitor::sample_space(SpaceWarnings& warnings, const std::stop_token& stop_token) {
+  const Result<SpaceUsage> space = file_system_.get_space_usage({.stop_token = stop_token});
+  if (space) {
+    for (const std::string& warning : warnings.update_usage(*space)) spdlog::warn("{}", warning);
+  }
+  const std::lock_guard lock(mutex_);
+  space_ = space ? std::optional(*space) : std::nullopt;
 }
 
 Result<void> MountMonitor::set_description(const std::string& description) {
@@ -69,21 +78,19 @@ std::string MountMonitor::format_failures() const {
   return outage_count == 0 ? text : fmt::format("{}, outages: {}", text, outage_count);
 }
 
-void MountMonitor::sample_trees_and_errors(const std::stop_token& stop_token) {
-  std::string stored_failures;
-  do {
-    auto trees = has_endpoint_ ? file_system_.get_cache_trees({.stop_token = stop_token})
-                               : std::vector<CacheTreeStatus>();
-    std::unique_lock lock(mutex_);
-    trees_ = std::move(trees).value_or(std::vector<CacheTreeStatus>());
-    const std::string description = description_;
-    lock.unlock();
-    const std::string failures = format_failures();
-    if (failures != stored_failures && !description.empty() && !stop_token.stop_requested() &&
-        file_system_.set_description(description + failures)) {
-      stored_failures = failures;
-    }
-  } while (sleep_unless_stopped(kTreeSampleInterval, stop_token));
+void MountMonitor::sample_trees_and_errors(std::string& stored_failures,
+                                           const std::stop_token& stop_token) {
+  auto trees = has_endpoint_ ? file_system_.get_cache_trees({.stop_token = stop_token})
+                             : std::vector<CacheTreeStatus>();
+  std::unique_lock lock(mutex_);
+  trees_ = std::move(trees).value_or(std::vector<CacheTreeStatus>());
+  const std::string description = description_;
+  lock.unlock();
+  const std::string failures = format_failures();
+  if (failures != stored_failures && !description.empty() && !stop_token.stop_requested() &&
+      file_system_.set_description(description + failures)) {
+    stored_failures = failures;
+  }
 }
 
 std::vector<MetricSample> MountMonitor::collect_samples() {

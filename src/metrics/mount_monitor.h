@@ -6,6 +6,7 @@
 
 #include "common/error_counts.h"
 #include "metrics/metrics_endpoint.h"
+#include "metrics/space_warnings.h"
 #include "poolfs/file_system.h"
 
 namespace poolfs {
@@ -15,10 +16,11 @@ namespace poolfs {
 class MountMonitor {
  public:
   // An empty `metrics_address` serves no metrics. The other arguments must outlive the monitor.
-  // Starts threads.
+  // Starts a thread. A `sample_cost` above 1 makes the samples of the space that much rarer.
   static Result<std::unique_ptr<MountMonitor>> start(FileSystem& file_system,
                                                      const LatencyHistograms& latencies,
-                                                     const std::string& metrics_address);
+                                                     const std::string& metrics_address,
+                                                     uint32_t sample_cost = 1);
 
   void add_metric_sources(MetricSources sources) {
     if (endpoint_) endpoint_->add_sources(std::move(sources));
@@ -32,8 +34,9 @@ class MountMonitor {
  private:
   explicit MountMonitor(FileSystem& file_system) : file_system_(file_system) {}
 
-  void sample_space(const std::stop_token& stop_token);
-  void sample_trees_and_errors(const std::stop_token& stop_token);
+  void run_sampler(uint32_t sample_cost, const std::stop_token& stop_token);
+  void sample_space(SpaceWarnings& warnings, const std::stop_token& stop_token);
+  void sample_trees_and_errors(std::string& stored_failures, const std::stop_token& stop_token);
   std::string format_failures() const;
   std::vector<MetricSample> collect_samples();
 
@@ -45,7 +48,6 @@ class MountMonitor {
   std::optional<SpaceUsage> space_;
   std::vector<CacheTreeStatus> trees_;
   std::jthread sampler_;
-  std::jthread tree_sampler_;
   std::unique_ptr<MetricsEndpoint> endpoint_;
 };
 

@@ -200,6 +200,7 @@ void Transaction::insert_global_loads(size_t index, PartitionSet partitions) {
     }
   }
   global_refreshes_.clear();
+  if (!partitions.empty()) connection_.set_refreshed_partition(*partitions.begin());
   batch_.insert(batch_.begin() + static_cast<ptrdiff_t>(index),
                 prefetches_.begin() + static_cast<ptrdiff_t>(old_count), prefetches_.end());
 }

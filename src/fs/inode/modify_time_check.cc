@@ -7,8 +7,9 @@ namespace poolfs {
 Timestamp ModifyTimeCheck::renew_outdated_time(const Caller& caller, InodeNumber number,
                                                Timestamp time) const {
   if (!volume_.is_remote()) return time;
-  const auto clock_word = volume_.get_membership().get_pool_context().metadata_cache->words.find(
-      ClockWord::get_address(volume_.get_layout()));
+  const auto clock_word =
+      volume_.get_membership().get_pool_context().metadata_cache->words.find(ClockWord::get_address(
+          volume_.get_layout(), volume_.get_layout().get_home_partition(number)));
   // A slow link explains a short delay, and a renewal would then make an input newer than its
   // output. After a longer one, an output may have been built from the content before the change.
   constexpr std::chrono::nanoseconds kMaxToleratedDuration = std::chrono::seconds(1);

@@ -22,6 +22,8 @@ constexpr milliseconds kEvictionInterval{50};
 // removal, and its open or stat would get ESTALE.
 constexpr milliseconds kGracePeriod{400};
 constexpr milliseconds kSweepInterval{1000};
+// Of all hosts together, while the sweep finds no orphan.
+constexpr uint32_t kMaxSweepStepsPerInterval = 48;
 constexpr milliseconds kMemberPollInterval{1000};
 
 // Holds `flag` unless another thread does.
@@ -77,11 +79,17 @@ Maintenance::Maintenance(Volume& volume)
                std::bind_front(&BlockLoan::complete_abandoned_loan, std::ref(volume))) {}
 
 void Maintenance::start_threads() {
-  const auto get_heartbeat_interval = [this] {
-    return Monitor::get_poll_interval(volume_.get_layout());
+  const auto get_time_until_tick = [this] {
+    return ClockSynchronizer::get_time_until_tick(volume_.get_layout(), volume_.get_clock(),
+                                                  membership_.get_host_count(),
+                                                  volume_.get_environment().generate_random());
   };
-  threads_.push_back(start_periodic_thread("heartbeat", get_heartbeat_interval,
-                                           std::bind_front(&Maintenance::send_heartbeat, this)));
+  // The first call precedes the first tick, and start_tasks() has just done its work.
+  const auto run_tick = [this, is_first = true](const std::stop_token& stop_token) mutable {
+    return std::exchange(is_first, false) ? Result<void>()
+                                          : send_heartbeat(stop_token, TimeExchange::kAtTick);
+  };
+  threads_.push_back(start_periodic_thread("heartbeat", get_time_until_tick, run_tick));
   const auto get_watch_interval = [this] {
     return Monitor::get_watch_interval(volume_.get_layout(), volume_.is_remote());
   };
@@ -95,20 +103,21 @@ void Maintenance::start_threads() {
     return volume_.get_evictor().run_rounds(stop_token, /*is_scheduled=*/true);
   };
   threads_.push_back(start_periodic_thread("evictor", get_eviction_interval, run_evictor));
-  const auto get_time_until_tick = [this] {
-    return ClockSynchronizer::get_time_until_tick(volume_.get_clock(),
-                                                  volume_.get_environment().generate_random());
-  };
-  // The first call precedes the first tick, and start_clock() has just done its work.
-  const auto run_tick = [this, is_first = true](const auto& stop_token) mutable {
-    return std::exchange(is_first, false) ? Result<void>() : exchange_time(stop_token, true);
-  };
-  threads_.push_back(start_periodic_thread("clock", get_time_until_tick, run_tick));
   const std::shared_ptr<Pool> pool = membership_.get_pool_context().pool;
   if (pool->get_member_count() == 1) return;
   const auto poll_members = [pool](const std::stop_token& stop_token) {
     return translate_worker_result(pool->poll_data_members(stop_token), stop_token);
   };
+  if (volume_.get_layout().is_partitioned()) {
+    const auto visit =
+        [=, this, count = uint64_t{0}](const std::stop_token& stop_token) mutable -> Result<void> {
+      if (count++ == 0) return {};
+      if (count % (kMemberPollInterval / kTickInterval) == 0) TRY(poll_members(stop_token));
+      return visit_partitions(stop_token);
+    };
+    threads_.push_back(start_periodic_thread("partitions", get_time_until_tick, visit));
+    return;
+  }
   threads_.push_back(start_periodic_thread(
       "member-poll", [] { return kMemberPollInterval; }, poll_members));
 }
@@ -117,15 +126,15 @@ Result<void> Maintenance::start_tasks(bool has_threads) {
   TRY(volume_.run_with_connection({}, [&](ReconnectingConnection& connection) {
     return ClockSynchronizer(volume_.get_clock(), connection).start_clock(has_threads);
   }));
-  TRY(send_heartbeat({}));
+  TRY(send_heartbeat({}, TimeExchange::kNone));
   if (has_threads) start_threads();
   return {};
 }
 
 Result<void> Maintenance::run_all_tasks() {
-  TRY(send_heartbeat({}));
+  TRY(send_heartbeat({}, TimeExchange::kWithoutWait));
+  if (volume_.get_layout().is_partitioned()) TRY(visit_partitions({}));
   TRY(watch_hosts({}));
-  TRY(exchange_time({}, false));
   TRY(run_reclaimer({}));
   return volume_.get_evictor().run_rounds({}, /*is_scheduled=*/false);
 }
@@ -142,23 +151,31 @@ Result<void> Maintenance::finish_work() {
   return {};
 }
 
-Result<void> Maintenance::send_heartbeat(const std::stop_token& stop_token) {
+Result<void> Maintenance::send_heartbeat(const std::stop_token& stop_token,
+                                         TimeExchange time_exchange) {
   const ExclusiveSection section(is_sending_heartbeat_);
-  return section.is_entered() ? membership_.send_heartbeat(stop_token) : Result<void>();
+  return section.is_entered() ? membership_.send_heartbeat(stop_token, time_exchange)
+                              : Result<void>();
 }
 
-Result<void> Maintenance::exchange_time(const std::stop_token& stop_token, bool can_wait) {
-  return volume_.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
-    return ClockSynchronizer(volume_.get_clock(), connection).exchange_time(can_wait);
-  });
+Result<void> Maintenance::visit_partitions(const std::stop_token& stop_token) {
+  const ExclusiveSection section(is_visiting_);
+  if (!section.is_entered()) return {};
+  return volume_.run_with_connection(
+      stop_token, [this](ReconnectingConnection& connection) -> Result<void> {
+        TRY(ClockSynchronizer(volume_.get_clock(), connection).visit_tick_partition(time_words_));
+        return volume_.get_hazards().clear_slots(connection, volume_.get_layout().get_partitions());
+      });
 }
 
 Result<void> Maintenance::watch_hosts(const std::stop_token& stop_token) {
   const ExclusiveSection section(is_monitoring_);
   if (!section.is_entered()) return {};
-  return volume_.run_with_connection(stop_token, [this](ReconnectingConnection& connection) {
+  auto result = volume_.run_with_connection(stop_token, [this](ReconnectingConnection& connection) {
     return monitor_.watch_hosts(connection);
   });
+  membership_.set_host_count(monitor_.get_host_count());
+  return result;
 }
 
 // R9: while this host was expired or fenced, a reclaimer may have skipped its hazard slots, and may
@@ -166,6 +183,10 @@ Result<void> Maintenance::watch_hosts(const std::stop_token& stop_token) {
 // transaction.
 Result<void> Maintenance::protect_open_inodes(const std::stop_token& stop_token) {
   const Caller caller{.stop_token = stop_token};
+  // The heartbeat has renewed only the record in the home partition.
+  TRY(volume_.run_with_connection(stop_token, [](ReconnectingConnection& connection) {
+    return copy_host_record(connection, connection.get_pool_context().host.value_or(HostIndex{}));
+  }));
   std::vector<InodeNumber> numbers;
   for (const PartitionIndex partition : volume_.get_layout().get_partitions())
     std::ranges::copy(volume_.get_hazards().copy_slots(partition), std::back_inserter(numbers));
@@ -197,7 +218,10 @@ Result<void> Maintenance::run_reclaimer(const std::stop_token& stop_token) {
   if (now < next_sweep_time_) return {};
   next_sweep_time_ = now + kSweepInterval;
   volume_.get_snapshot_cache().drop_idle_snapshots();
-  TRY(advance_sweep(volume_, stop_token, sweep_));
+  if (!sweep_.candidates.empty() ||
+      ++sweep_round_count_ % divide_up(membership_.get_host_count(), kMaxSweepStepsPerInterval) ==
+          0)
+    TRY(advance_sweep(volume_, stop_token, sweep_));
   TRY(release_expired_names(volume_, stop_token));
   return translate_worker_result(volume_.get_workers().release_idle_workers(stop_token),
                                  stop_token);

@@ -22,19 +22,23 @@ class Maintenance {
 
  private:
   void start_threads();
-  Result<void> send_heartbeat(const std::stop_token& stop_token);
+  Result<void> send_heartbeat(const std::stop_token& stop_token, TimeExchange time_exchange);
   Result<void> watch_hosts(const std::stop_token& stop_token);
-  Result<void> exchange_time(const std::stop_token& stop_token, bool can_wait);
+  // The part of a tick that needs other partitions than this host's home.
+  Result<void> visit_partitions(const std::stop_token& stop_token);
   Result<void> run_reclaimer(const std::stop_token& stop_token);
   Result<void> protect_open_inodes(const std::stop_token& stop_token);
 
   Volume& volume_;
   Membership& membership_ = volume_.get_membership();
   std::atomic<bool> is_sending_heartbeat_ = false;
+  std::atomic<bool> is_visiting_ = false;
+  std::vector<TimeWords> time_words_{volume_.get_layout().get_partition_count()};
   std::atomic<bool> is_monitoring_ = false;
   Monitor monitor_;
   std::atomic<bool> is_reclaiming_ = false;
   std::chrono::nanoseconds next_sweep_time_{};
+  uint32_t sweep_round_count_ = 0;
   OrphanSweep sweep_;
   std::vector<std::jthread> threads_;
 };

@@ -44,6 +44,14 @@ uint32_t FileSystem::get_host_index() const {
 
 uint64_t FileSystem::get_pool_id() const { return volume_->get_layout().get_geometry().hash_seed; }
 
+uint32_t MountSupport::get_space_sample_cost(const FileSystem& file_system) {
+  constexpr uint32_t kWorkersPerUnit = 2048;
+  constexpr uint32_t kPartitionsPerUnit = 8;
+  const Layout& layout = file_system.volume_->get_layout();
+  return layout.is_partitioned() ? divide_up(layout.get_partition_count(), kPartitionsPerUnit)
+                                 : divide_up(layout.get_worker_count(), kWorkersPerUnit);
+}
+
 std::chrono::milliseconds MountSupport::get_lease(const FileSystem& file_system) {
   return std::chrono::milliseconds(
       file_system.volume_->get_layout().get_geometry().lease_milliseconds);

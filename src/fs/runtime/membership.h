@@ -31,6 +31,9 @@ class Membership {
   HazardTable& get_hazards() { return hazards_; }
   WorkerPool& get_workers() { return workers_; }
   HostIndex get_host_index();
+  // The number of live hosts, as the monitor has last seen it.
+  uint32_t get_host_count() const { return host_count_; }
+  void set_host_count(uint32_t count) { host_count_ = count; }
   // The sum over all incarnations.
   uint64_t get_counter(Counter counter);
 
@@ -62,7 +65,7 @@ class Membership {
 
   Result<void> add_incarnation(const std::stop_token& stop_token);
   // Not for concurrent calls.
-  Result<void> send_heartbeat(const std::stop_token& stop_token);
+  Result<void> send_heartbeat(const std::stop_token& stop_token, TimeExchange time_exchange);
   // The time since the start of the latest heartbeat that has succeeded.
   std::chrono::nanoseconds get_heartbeat_age() const {
     return get_environment().get_monotonic_time() - heartbeat_time_.load();
@@ -112,6 +115,7 @@ class Membership {
   std::array<uint64_t, kCounterCount> fenced_counts_{};  // Of the removed incarnations.
   std::string description_;
 
+  std::atomic<uint32_t> host_count_ = 1;
   std::atomic<bool> is_joining_ = false;
   std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> are_open_inodes_unprotected_ = false;

@@ -2,13 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include "host/heartbeat_table.h"
+
 namespace poolfs {
 namespace {
 
 using std::chrono::nanoseconds;
 using namespace std::chrono_literals;
 
-constexpr nanoseconds kMaxTickDelay = 2ms;
+constexpr int kMinTicksPerLease = 8;
+constexpr nanoseconds kMinTickDelayRange = 2ms;
+// Spreads the ticks of many hosts, so that they do not queue at the server.
+constexpr nanoseconds kTickDelayRangePerHost = 100us;
+// A census that finds most wall clocks this far ahead makes every host count the votes.
+constexpr nanoseconds kMaxIgnoredLead = 100ms;
+constexpr uint32_t kFirstPeerSearchCount = 16;
 // The most that the pool time is ahead of the clock word, unless all hosts have missed a tick.
 constexpr nanoseconds kMaxWordAge = 300ms;
 constexpr nanoseconds kPollInterval = 500us;
@@ -25,11 +33,43 @@ constexpr Timestamp kMinWallTime = nanoseconds(1'577'836'800s).count();
 constexpr nanoseconds kMaxExcess = std::chrono::days(1);
 constexpr nanoseconds kMaxExcessOfSingleHost = std::chrono::years(2);
 
+// Otherwise the word is of an earlier generation or damaged, and must be swapped.
+bool can_raise(const Word& word, const ClockWord& time) {
+  return is_clean(word) && ClockWord::decode(word.value).generation == time.generation;
+}
+
 }  // namespace
 
-nanoseconds ClockSynchronizer::get_time_until_tick(const PoolClock& clock, uint64_t random) {
-  return kTickInterval - nanoseconds(clock.get_time()) % kTickInterval +
-         nanoseconds(random % kMaxTickDelay.count());
+nanoseconds ClockSynchronizer::get_tick_interval(const Layout& layout) {
+  return std::min(get_lease(layout) / kMinTicksPerLease, kTickInterval);
+}
+
+nanoseconds ClockSynchronizer::get_time_until_tick(const Layout& layout, const PoolClock& clock,
+                                                   uint32_t host_count, uint64_t random) {
+  const nanoseconds interval = get_tick_interval(layout);
+  const nanoseconds delay_range =
+      std::min(std::max(host_count * kTickDelayRangePerHost, kMinTickDelayRange), interval / 2);
+  return interval - nanoseconds(clock.get_time()) % interval +
+         nanoseconds(random % delay_range.count());
+}
+
+PartitionIndex ClockSynchronizer::get_home_partition() const {
+  return connection_.get_layout().get_home_partition(
+      connection_.get_pool_context().host.value_or(HostIndex{}));
+}
+
+PartitionIndex ClockSynchronizer::get_tick_partition() const {
+  const Layout& layout = connection_.get_layout();
+  return PartitionIndex(nanoseconds(clock_.get_time()) / get_tick_interval(layout) %
+                        layout.get_partition_count());
+}
+
+// A step back reaches the partitions one by one, so some may still have the previous generation.
+void ClockSynchronizer::follow_word(const Word& word) {
+  const auto published = ClockWord::decode(word.value);
+  const bool is_newer =
+      static_cast<int8_t>(published.generation - clock_.get_word().generation) > 0;
+  is_newer ? clock_.reset(published) : clock_.catch_up(published);
 }
 
 Result<Word> ClockSynchronizer::load_clock_word() {
@@ -40,23 +80,14 @@ Result<Word> ClockSynchronizer::load_clock_word() {
   Word word;
   Word record;
   std::array loads = {
-      PoolOperation::make_load(ClockWord::get_address(layout), {&word, 1}),
+      PoolOperation::make_load(ClockWord::get_address(layout, get_home_partition()), {&word, 1}),
       PoolOperation::make_load(layout.get_host_word(*pool_context.host), {&record, 1})};
   TRY(connection_.execute_reads(loads));
   if (!pool_context.confirm_membership(record)) {
     return request_retry(RetryReason::kFenced, "this host has been fenced");
   }
-  const auto published = ClockWord::decode(word.value);
-  published.generation == clock_.get_word().generation ? clock_.catch_up(published)
-                                                       : clock_.reset(published);
+  follow_word(word);
   return word;
-}
-
-// The swap fails if another host has just written its time, which serves as well.
-Result<void> ClockSynchronizer::swap_clock_word(const Word& expected, const ClockWord& desired) {
-  TRY(swap_word(connection_, ClockWord::get_address(connection_.get_layout()), expected,
-                desired.encode()));
-  return {};
 }
 
 Result<bool> ClockSynchronizer::wait_for_next_word(nanoseconds timeout) {
@@ -78,17 +109,26 @@ bool ClockSynchronizer::is_other_live_host(std::span<const HostWords> hosts, siz
          HostIndex{static_cast<uint32_t>(index)} != connection_.get_pool_context().host;
 }
 
-Result<void> ClockSynchronizer::start_clock(bool can_wait) {
-  const auto hosts = TRY(load_host_table(connection_));
-  const auto heartbeats = TRY(load_heartbeats(connection_));
+Result<bool> ClockSynchronizer::find_peer() {
   Environment& environment = connection_.get_pool_context().environment;
-  bool has_peer = false;
-  for (size_t index = 0; index < hosts.size(); ++index) {
-    has_peer =
-        has_peer ||
-        (is_other_live_host(hosts, index) && Heartbeat::decode(heartbeats[index]).pool_time != 0 &&
-         environment.probe_liveness(hosts[index].get_record().incarnation) != Liveness::kGone);
+  HeartbeatTable table(connection_.get_layout());
+  for (uint32_t index = 0, end = 0; index < table.get_size(); ++index) {
+    if (index == end) {
+      end = std::min(std::max(4 * end, kFirstPeerSearchCount), table.get_size());
+      TRY(table.load_range(connection_, index, end - index));
+    }
+    if (is_other_live_host(table.hosts, index) &&
+        Heartbeat::decode(table.heartbeats[index]).pool_time != 0 &&
+        environment.probe_liveness(table.hosts[index].get_record().incarnation) !=
+            Liveness::kGone) {
+      return true;
+    }
   }
+  return false;
+}
+
+Result<void> ClockSynchronizer::start_clock(bool can_wait) {
+  const bool has_peer = TRY(find_peer());
   const auto published = ClockWord::decode(TRY(load_clock_word()).value);
   clock_.reset(published);
   const nanoseconds wall_lead(clock_.get_heartbeat().wall_time - published.time);
@@ -96,8 +136,7 @@ Result<void> ClockSynchronizer::start_clock(bool can_wait) {
   const bool is_synchronized =
       has_peer && can_wait && !does_wall_clock_fit && TRY(wait_for_next_word(kJoinTimeout));
   if (!is_synchronized) {
-    const std::chrono::milliseconds lease(
-        connection_.get_layout().get_geometry().lease_milliseconds);
+    const nanoseconds lease = get_lease(connection_.get_layout());
     // Peers that miss their ticks may only be paused, and then outvote this host's wall clock.
     // follow_majority() moves the pool time once they have resumed or expired.
     if (wall_lead < 0ns || (has_peer && (can_wait ? !does_wall_clock_fit : wall_lead > lease))) {
@@ -110,21 +149,97 @@ Result<void> ClockSynchronizer::start_clock(bool can_wait) {
   clock_.clear_lag();
   // In this case the time was only estimated from the wall clock. Do not publish it, since a host
   // that is waiting for the next clock word would take it as exact.
-  return has_peer && can_wait && does_wall_clock_fit ? Result<void>() : exchange_time(false);
+  if (has_peer && can_wait && does_wall_clock_fit) return {};
+  const Layout& layout = connection_.get_layout();
+  std::vector<TimeWords> words(layout.get_partition_count());
+  TRY(exchange_time(has_peer ? PartitionSet::make(get_home_partition()) : layout.get_partitions(),
+                    words));
+  return {};
 }
 
-Result<void> ClockSynchronizer::exchange_time(bool can_wait) {
-  Word word = TRY(load_clock_word());
-  if (can_wait && clock_.is_lagging()) {
-    TRY(wait_for_next_word(kMaxWordAge));
-    word = TRY(load_clock_word());
+// A clock word's tag stays the same within a generation, so a delayed raise fails after a step
+// back, and is harmless otherwise.
+Result<bool> ClockSynchronizer::exchange_time(PartitionSet partitions, std::span<TimeWords> words,
+                                              std::vector<PoolOperation> batch) {
+  const Layout& layout = connection_.get_layout();
+  const bool has_writes = !batch.empty();
+  const ClockWord now = clock_.get_word();
+  std::vector<TimeWords> loaded_words(words.size());
+  PartitionSet raised_partitions;
+  for (const PartitionIndex partition : partitions) {
+    const TimeWords& known = words[to_integer(partition)];
+    loaded_words[to_integer(partition)].add_loads(layout, partition, batch);
+    if (known.has_gap(layout, now.time) || !can_raise(known.clock, now)) continue;
+    batch.push_back(PoolOperation::make_raise(ClockWord::get_address(layout, partition),
+                                              {now.encode(), known.clock.tag}));
+    raised_partitions.insert(partition);
   }
-  clock_.clear_lag();
-  return swap_clock_word(word, clock_.get_word());
+  TRY(has_writes ? connection_.execute_private_writes(batch) : connection_.execute_reads(batch));
+  if (has_writes && batch.front().observed != batch.front().expected) return false;
+  PartitionSet remaining_partitions;
+  for (const PartitionIndex partition : partitions) {
+    TimeWords& known = words[to_integer(partition)];
+    const TimeWords& loaded = loaded_words[to_integer(partition)];
+    const bool is_raised =
+        raised_partitions.contains(partition) && loaded.clock.tag == known.clock.tag;
+    known = loaded;
+    previous_word_ = ClockWord::decode(loaded.clock.value);
+    follow_word(loaded.clock);
+    if (is_raised) known.clock.value = std::max(known.clock.value, now.encode());
+    if (!is_raised) remaining_partitions.insert(partition);
+  }
+  TRY(store_time(clock_.get_word(), remaining_partitions, words));
+  return true;
 }
 
-Result<void> ClockSynchronizer::follow_majority(std::span<const HostWords> hosts,
-                                                std::span<const Word> heartbeats) {
+// If another host changes one of `words` meanwhile, the next tick repeats this.
+Result<void> ClockSynchronizer::store_time(const ClockWord& time, PartitionSet partitions,
+                                           std::span<const TimeWords> words) {
+  const Layout& layout = connection_.get_layout();
+  Environment& environment = connection_.get_pool_context().environment;
+  std::vector<PoolOperation> batch;
+  for (const PartitionIndex partition : partitions) {
+    const TimeWords& known = words[to_integer(partition)];
+    if (known.has_gap(layout, time.time)) {
+      auto census = CensusWord::decode(known.census.value);
+      census.resume_time = time.time;
+      batch.push_back(
+          PoolOperation::make_cas(CensusWord::get_address(layout, partition), known.census,
+                                  make_single_word(environment, census.encode()), true));
+    }
+    const PoolOffset address = ClockWord::get_address(layout, partition);
+    batch.push_back(can_raise(known.clock, time)
+                        ? PoolOperation::make_raise(address, {time.encode(), known.clock.tag})
+                        : PoolOperation::make_cas(address, known.clock,
+                                                  make_single_word(environment, time.encode())));
+  }
+  return connection_.execute_reads(batch);
+}
+
+Result<void> ClockSynchronizer::visit_tick_partition(std::span<TimeWords> words) {
+  const Layout& layout = connection_.get_layout();
+  const ClockWord now = clock_.get_word();
+  const PartitionSet partitions = PartitionSet::make(get_tick_partition());
+  TRY(exchange_time(partitions, words));
+  const Timestamp tick_time = now.time - now.time % get_tick_interval(layout).count();
+  if (previous_word_.generation == now.generation &&
+      previous_word_.time >= ClockWord::decode(tick_time).time) {
+    return {};
+  }
+  TRY(exchange_time(layout.get_partitions() - partitions, words));
+  return {};
+}
+
+Result<void> ClockSynchronizer::remove_lag() {
+  // The timeout is kMaxWordAge, or less if the lease shortens the interval.
+  if (clock_.is_lagging())
+    TRY(wait_for_next_word(get_tick_interval(connection_.get_layout()) * 6 / 5));
+  clock_.clear_lag();
+  return {};
+}
+
+Result<int64_t> ClockSynchronizer::follow_majority(std::span<const HostWords> hosts,
+                                                   std::span<const Word> heartbeats) {
   const Heartbeat own = clock_.get_heartbeat();
   std::vector<int64_t> skews;
   if (own.wall_time >= kMinWallTime) skews.push_back(own.get_skew());
@@ -143,22 +258,28 @@ Result<void> ClockSynchronizer::follow_majority(std::span<const HostWords> hosts
   // A host can read only its own wall clock exactly. So it steps the pool time forward to that
   // clock, and only if a majority is at least as far ahead.
   if (own.get_skew() > 0 && own.get_skew() <= lead) clock_.catch_up_with_wall_clock();
-  if (excess <= (skews.size() > 1 ? kMaxExcess : kMaxExcessOfSingleHost) ||
-      own.get_skew() != -excess.count()) {
-    return {};
+  if (excess <= (skews.size() > 1 ? kMaxExcess : kMaxExcessOfSingleHost)) {
+    if (lead > kMaxIgnoredLead.count()) return CensusWord::kNeedsStep;
+    return excess >= kMinExcess ? std::min(excess.count(), CensusWord::kMaxExcess) : 0;
   }
+  if (own.get_skew() != -excess.count()) return CensusWord::kNeedsStep;
 
   const uint8_t generation = clock_.get_word().generation;
-  const Word word = TRY(load_clock_word());
-  if (ClockWord::decode(word.value).generation != generation) return {};
+  const PartitionIndex home = get_home_partition();
+  std::vector<TimeWords> words(connection_.get_layout().get_partition_count());
+  TimeWords& home_words = words[to_integer(home)];
+  home_words.clock = TRY(load_clock_word());
+  if (ClockWord::decode(home_words.clock.value).generation != generation) return 0;
+  home_words.census =
+      TRY(load_word(connection_, CensusWord::get_address(connection_.get_layout(), home)));
   const ClockWord next{clock_.get_heartbeat().wall_time, static_cast<uint8_t>(generation + 1)};
-  TRY(swap_clock_word(word, next));
+  TRY(store_time(next, PartitionSet::make(home), words));
   if (ClockWord::decode(TRY(load_clock_word()).value).generation != generation) {
     clock_.catch_up_with_wall_clock();
     spdlog::warn("the pool time was {} days ahead of most hosts' clocks, and has been set back",
                  excess / std::chrono::days(1));
   }
-  return {};
+  return 0;
 }
 
 }  // namespace poolfs

@@ -36,7 +36,9 @@ Timestamp PoolClock::get_time() const {
 }
 
 Timestamp PoolClock::get_time(const ReconnectingConnection& connection) {
-  const auto word = find_recent_word(connection, ClockWord::get_address(connection.get_layout()));
+  const auto word = find_recent_word(
+      connection,
+      ClockWord::get_address(connection.get_layout(), connection.get_refreshed_partition()));
   const Timestamp time = get_time();
   if (!word || ClockWord::decode(word->value).time <= time) return time;
   catch_up(ClockWord::decode(word->value));

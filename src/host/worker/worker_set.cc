@@ -82,10 +82,14 @@ Result<bool> WorkerSet::acquire_writer(WorkerSlot& empty_slot, const OwnerWord& 
 Result<std::optional<Error>> WorkerSet::take_over_writers(ReconnectingConnection& connection,
                                                           bool was_dead) {
   const Layout& layout = pool_context_.layout;
-  std::vector<OwnerWord> words = TRY(load_all_owner_words(connection));
   // Put this record's own workers into the first slots, which requests prefer. The workers that the
-  // predecessor had borrowed then stay idle, and are soon returned.
-  std::ranges::rotate(words, words.begin() + static_cast<uint32_t>(layout.get_worker(host_, 0)));
+  // predecessor had borrowed then stay idle, and are soon returned. A free record has none.
+  std::vector<WorkerIndex> workers(was_dead ? layout.get_worker_count()
+                                            : layout.get_geometry().workers_per_host);
+  for (auto index = static_cast<uint32_t>(layout.get_worker(host_, 0));
+       WorkerIndex & worker : workers)
+    worker = WorkerIndex{index++ % layout.get_worker_count()};
+  const std::vector<OwnerWord> words = TRY(load_owner_words(connection, workers));
   std::optional<Error> first_damage;
   for (size_t slot_count = 0; const OwnerWord& word : words) {
     const bool is_home = get_home_record(layout, word.worker) == host_;

@@ -135,6 +135,10 @@ class ReconnectingConnection final : public PoolReader {
   // Calls Pool::revoke_with_retries(), whose wait ends like that of a batch.
   Result<void> revoke_with_retries(uint64_t incarnation);
 
+  // A partition whose global words this connection has refreshed last.
+  PartitionIndex get_refreshed_partition() const { return refreshed_partition_; }
+  void set_refreshed_partition(PartitionIndex partition) { refreshed_partition_ = partition; }
+
   void add_count(Counter counter, uint64_t count = 1) {
     auto& total = counters_[static_cast<size_t>(counter)];
     total.store(total.load(std::memory_order_relaxed) + count, std::memory_order_relaxed);
@@ -177,6 +181,7 @@ class ReconnectingConnection final : public PoolReader {
   PartitionSet connected_partitions_;
   bool has_data_members_ = false;  // The latest reconnection has included them.
   bool is_recovering_ = false;
+  PartitionIndex refreshed_partition_{};
   std::stop_token abort_token_;
   std::stop_source wait_source_{std::nostopstate};  // Used by run_wait().
   const std::stop_token* stop_token_ = nullptr;
