@@ -127,7 +127,9 @@ Result<void> MemoryServer::start_threads(const ServerOptions& options) {
   const unsigned thread_count =
       options.thread_count != 0
           ? options.thread_count
-          : std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);
+          : std::max(std::min(std::thread::hardware_concurrency(), kMaxDefaultThreadCount) /
+                         options.primary_count,
+                     1U);
   while (event_loops_.size() < thread_count) {
     event_loops_.push_back(TRY(EventLoop::start(context_, options.handshake_limits)));
   }

@@ -17,6 +17,8 @@ struct ServerOptions {
   std::filesystem::path token_file{};             // Required unless the address is loopback.
   std::filesystem::path second_token_file{};      // Also admitted, during a rotation.
   unsigned thread_count = 0;                      // 0 selects one for each core, up to 16.
+  // The default `thread_count` is divided among this many primaries of one process.
+  unsigned primary_count = 1;
   HandshakeLimits handshake_limits{};
   // True if the pool has a valid superblock, whose page then holds the dirty flag and the batch
   // history. Otherwise the server stores nothing of its own.

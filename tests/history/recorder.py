@@ -534,7 +534,10 @@ url = (
 signal.signal(signal.SIGALRM, lambda *_: sys.exit("recorder timeout"))
 signal.alarm(options.seconds + 150)
 try:
-    if options.pool != "replicated":
+    if options.pool == "partitioned":
+        run_command(POOLFS, "mkfs", f"{WORK}/pool", "--partitions", server_count, *mkfs_options)
+        os.rename(f"{WORK}/pool", f"{WORK}/pool0")
+    elif options.pool != "replicated":
         run_command(
             POOLFS, "mkfs", f"{WORK}/pool0", "--servers", max(server_count, 1), *mkfs_options
         )

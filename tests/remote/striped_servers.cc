@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "admin/mkfs/format_pool.h"
+#include "admin/pool_member.h"
 #include "image/image_writer.h"
 #include "poolfs/make_pool.h"
 #include "support/commands.h"
@@ -12,7 +13,15 @@
 
 namespace poolfs::test {
 
-StripedServers::StripedServers(uint64_t pool_size) {
+StripedServers::StripedServers(uint64_t pool_size, bool is_partitioned) {
+  if (is_partitioned) {
+    REQUIRE(make_pool(get_path(0), {.size = pool_size,
+                                    .max_hosts = 4,
+                                    .partition_count = kMemberCount,
+                                    .places_inodes_at_random = true}));
+    for (uint32_t index = 0; index < kMemberCount; ++index) start_server(index);
+    return;
+  }
   const ImageItem root{.path = "/", .mode = S_IFDIR | ACCESSPERMS};
   const ImagePlan plan = REQUIRE(plan_image({&root, 1}));
   const Superblock superblock = REQUIRE(plan_superblock(pool_size,
@@ -34,7 +43,7 @@ StripedServers::StripedServers(uint64_t pool_size) {
 StripedServers::~StripedServers() { remove_host_state_files(get_path(0)); }
 
 std::filesystem::path StripedServers::get_path(uint32_t member_index) const {
-  return directory_.get_path() / fmt::format("member{}", member_index);
+  return get_member_path(directory_.get_path() / "member", member_index);
 }
 
 std::string StripedServers::make_url(uint32_t member_index, std::string_view address) const {

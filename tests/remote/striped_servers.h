@@ -1,4 +1,4 @@
-// The member files of a striped pool, and their memory servers in this process.
+// The member files of a striped or partitioned pool, and their memory servers in this process.
 #pragma once
 
 #include "server/memory_server.h"
@@ -13,7 +13,7 @@ class StripedServers {
   static constexpr uint32_t kMemberCount = 3;
   static constexpr uint32_t kStripeSize = kBlockSize;
 
-  explicit StripedServers(uint64_t pool_size = uint64_t{6} << 20);
+  explicit StripedServers(uint64_t pool_size = uint64_t{6} << 20, bool is_partitioned = false);
   ~StripedServers();
 
   std::filesystem::path get_path(uint32_t member_index) const;

@@ -4,8 +4,12 @@
 #include <list>
 #include <set>
 
+#include "admin/mkfs/served_pool.h"
+#include "format/superblock.h"
 #include "pool/ring_placement.h"
+#include "poolfs/admin.h"
 #include "replication_fixture.h"
+#include "support/test_pool.h"
 #include "tools/cluster/server_set.h"
 #include "tools/replicas/machine_ring.h"
 
@@ -39,13 +43,18 @@ class RingTest : public testing::Test {
   std::string get_url() const { return format_member_url(get_addresses()); }
 
   std::vector<std::string> get_arguments(const Machine& machine) const {
-    return {"serve",
-            machine.path,
-            fmt::format("--machines={}", fmt::join(get_addresses(), ",")),
-            "--this-machine=" + machine.address,
-            "--size=48M",
-            "--threads=2",
-            "--failover-timeout=1h"};
+    std::vector<std::string> arguments = {
+        "serve",
+        machine.path,
+        fmt::format("--machines={}", fmt::join(get_addresses(), ",")),
+        "--this-machine=" + machine.address,
+        fmt::format("--size={}M", is_partitioned_ ? 32 * ring_.size() : 48),
+        "--threads=2",
+        "--failover-timeout=1h"};
+    if (is_partitioned_)
+      arguments.insert(arguments.end(),
+                       {"--partitions=auto", "--random-placement", "--max-hosts=4"});
+    return arguments;
   }
   void start_machine(Machine& machine) const {
     machine.server.start_process(get_arguments(machine));
@@ -55,6 +64,9 @@ class RingTest : public testing::Test {
     add_machines(machine_count);
     for (Machine* machine : ring_) start_machine(*machine);
     wait_for_redundancy(get_url());
+    if (!is_partitioned_) return;
+    ASSERT_TRUE(
+        wait_until([&] { return open_pool(get_url()).and_then(read_pool_status).has_value(); }));
   }
 
   // Until then, a host of the workload would lose the pool with the last machine that it knows.
@@ -67,7 +79,8 @@ class RingTest : public testing::Test {
   void start_replacement(size_t index) {
     ring_[index] = &machines_.emplace_back();
     start_machine(*ring_[index]);
-    for (const MemberPlacement& member : compute_ring_placement(ring_.size())) {
+    for (const MemberPlacement& member :
+         compute_ring_placement(ring_.size(), is_partitioned_ ? 2 * ring_.size() : 0)) {
       for (const auto& [machine_index, file_index] : member) {
         if (machine_index != index) continue;
         ring_[index]->server.wait_for_message(
@@ -82,6 +95,7 @@ class RingTest : public testing::Test {
     return fetch_member(get_url(), member_index).replicas[0].status.value_or(ReplicaStatus());
   }
 
+  bool is_partitioned_ = false;
   HostLog host_log_;
   std::list<Machine> machines_;
   std::vector<Machine*> ring_;
@@ -266,6 +280,101 @@ TEST_F(RingTest, NoPoolIsCreatedWhileAMachineMayHaveOne) {
   start_machine(*ring_[2]);
   ring_[0]->server.wait_for_message("creates no pool while .* has a file");
   EXPECT_FALSE(exists(ring_[0]->path));
+}
+
+class PartitionedRingTest : public RingTest {
+ protected:
+  PartitionedRingTest() { is_partitioned_ = true; }
+};
+
+TEST_F(PartitionedRingTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
+  start_ring(6);
+  EXPECT_EQ(REQUIRE(open_pool(get_url()))->get_member_count(), 12);
+  Workload workload(get_url());
+  for (Machine* machine : ring_) {
+    machine->destroy_machine();
+    workload.wait_for_progress();
+    start_machine(*machine);
+    wait_for_redundancy(get_url());
+  }
+  expect_files(get_url(), workload.finish_workload());
+  EXPECT_THAT(run_poolfs_checked({"fsck", "--repair", get_url()}), HasSubstr(": consistent"));
+  EXPECT_THAT(run_poolfs_checked({"promote", get_url()}), HasSubstr("member 11: has a primary"));
+}
+
+TEST_F(PartitionedRingTest, HostsFollowReplacementsWithNewAddresses) {
+  start_ring();
+  Workload workload(get_url());
+  for (size_t index = 0; index < ring_.size(); ++index) {
+    ring_[index]->destroy_machine();
+    start_replacement(index);
+    workload.wait_for_progress();
+  }
+  ring_[0]->destroy_machine();
+  expect_files(get_url(), workload.finish_workload());
+}
+
+TEST_F(PartitionedRingTest, AllServersRestartWithoutAnOperator) {
+  start_ring();
+  Workload workload(get_url());
+  for (const int signal_number : {SIGTERM, SIGKILL}) {
+    for (Machine* machine : ring_) machine->server.stop_process(signal_number);
+    start_ring();
+    workload.wait_for_progress();
+  }
+  expect_files(get_url(), workload.finish_workload());
+}
+
+TEST_F(PartitionedRingTest, FirstMachineCompletesAnInterruptedCreation) {
+  add_machines(3);
+  const std::filesystem::path base = ring_[0]->directory.get_path() / "base";
+  create_directory(base);
+  const std::string content = generate_content(1, 1'000'000);  // It reaches every partition.
+  write_file(base / "file", content);
+  const MakePoolOptions options{
+      .size = 96 << 20, .base_directory = base, .max_hosts = 4, .partition_count = 6};
+  REQUIRE(make_unformatted_member(ring_[0]->path, options));
+  for (Machine* machine : ring_) {
+    std::vector<std::string> arguments = get_arguments(*machine);
+    std::erase(arguments, "--size=96M");
+    machine->server.start_process(arguments);
+  }
+  wait_for_redundancy(get_url());
+  EXPECT_THAT(run_poolfs({"status", get_url()}).standard_error, HasSubstr("not formatted yet"));
+
+  // The remains of an earlier attempt.
+  const auto pool = REQUIRE(open_pool(get_url()));
+  const Layout layout = REQUIRE(REQUIRE(fetch_unchecked_superblock(*pool)).compute_layout());
+  auto store = PoolOperation::make_store(layout.get_bitmap_word(Heap::kData, 0), {UINT32_MAX, 4});
+  const auto connection = pool->create_connection(0);
+  REQUIRE(connection->reconnect({}));
+  REQUIRE(connection->execute({&store, 1}, {}));
+
+  ring_[0]->server.stop_process(SIGKILL);
+  std::vector<std::string> arguments = get_arguments(*ring_[0]);
+  EXPECT_THAT(run_poolfs(arguments).standard_error, HasSubstr("restore --base"));
+  arguments.push_back("--base=" + base.string());
+  ring_[0]->server.start_process(arguments);
+  ring_[0]->server.wait_for_message("has formatted the pool");
+  EXPECT_TRUE(REQUIRE(join_pool(get_url()).read_file("file")) == content);
+  expect_files(get_url(), Workload(get_url()).finish_workload());
+}
+
+TEST_F(PartitionedRingTest, EveryMachineNeedsThePoolsPartitionCount) {
+  start_ring();
+  ring_[1]->server.stop_process(SIGTERM);
+  const auto get_error = [&](const char* option) {
+    std::vector<std::string> arguments = get_arguments(*ring_[1]);
+    std::erase(arguments, "--random-placement");
+    std::ranges::replace(arguments, std::string("--partitions=auto"), option);
+    return run_poolfs(arguments).standard_error;
+  };
+  EXPECT_THAT(get_error("--partitions=2"), HasSubstr("each of the 3 machines needs one"));
+  for (const bool has_files : {true, false}) {
+    if (!has_files) run_shell_checked("rm $1 $1.?", {ring_[1]->path});
+    for (const char* option : {"--partitions=3", "--temporary"})
+      EXPECT_THAT(get_error(option), HasSubstr("give every machine --partitions 6")) << option;
+  }
 }
 
 }  // namespace

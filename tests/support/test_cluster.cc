@@ -98,7 +98,8 @@ TestCluster::TestCluster(const MountTransports& transports, TestClusterOptions o
                                         "--transport=" + transports.pool,
                                         "--fuse-transport=" + transports.fuse};
   if (options_.server_count > 1)
-    arguments.push_back(fmt::format("--servers={}", options_.server_count));
+    arguments.push_back(fmt::format("--{}={}", options_.is_partitioned ? "partitions" : "servers",
+                                    options_.server_count));
   if (options_.replica_count > 1) {
     arguments.emplace_back("--replicas=2");
     arguments.push_back(

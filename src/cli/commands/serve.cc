@@ -12,12 +12,14 @@
 #include "pool/ring_placement.h"
 #include "server/server_metrics.h"
 #include "tools/replicas/machine_ring.h"
+#include "tools/replicas/ring_formatter.h"
 #include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 namespace {
 
 using ReplicaServices = std::vector<std::unique_ptr<ReplicaService>>;
+using StoppableTask = std::function<Result<void>(const std::stop_token&)>;
 
 constexpr std::chrono::milliseconds kMinFailoverTimeout{200};
 constexpr std::chrono::hours kMaxFailoverTimeout{1};
@@ -27,6 +29,7 @@ struct ServeArguments {
   ReplicaServiceOptions options;
   RingOptions ring;
   MakePoolOptions new_pool;
+  std::shared_ptr<RingFormatter> formatter;  // Null unless the ring may create a partitioned pool.
   std::string metrics_address;
   bool is_temporary = false;
 };
@@ -40,7 +43,8 @@ sigset_t get_stop_signals() {
 }
 
 Result<int> serve_until_stopped(const ServeArguments& arguments, const std::string& url,
-                                const ReplicaServices& services) {
+                                const ReplicaServices& services,
+                                const StoppableTask& format_pool = {}) {
   const auto list_replicas = [&services] {
     std::vector<ReplicaStatus> statuses;
     for (const auto& service : services) {
@@ -58,16 +62,25 @@ Result<int> serve_until_stopped(const ServeArguments& arguments, const std::stri
   fmt::print("listening on {}\n", url);
   std::fflush(stdout);
 
-  Result<void> result;
-  std::jthread maintainer([&](const std::stop_token& stop_token) {
-    result = maintain_replicas(services, stop_token);
-    if (!result) kill(getpid(), SIGTERM);
-  });
+  const auto start_task = [](StoppableTask task, Result<void>& result) {
+    return std::jthread([task = std::move(task), &result](const std::stop_token& stop_token) {
+      if (task) result = task(stop_token);
+      if (!result) kill(getpid(), SIGTERM);
+    });
+  };
+  Result<void> maintenance_result;
+  Result<void> format_result;
+  std::jthread maintainer = start_task(
+      [&](const std::stop_token& stop_token) { return maintain_replicas(services, stop_token); },
+      maintenance_result);
+  std::jthread formatter = start_task(format_pool, format_result);
   const sigset_t signals = get_stop_signals();
   int signal_number = 0;
   sigwait(&signals, &signal_number);
+  formatter = {};
   maintainer = {};
-  TRY(result);
+  TRY(maintenance_result);
+  TRY(format_result);
   spdlog::info("stopping after {} batches, {} bytes received and {} bytes sent",
                statistics.batch_count.load(), statistics.received_bytes.load(),
                statistics.sent_bytes.load());
@@ -84,6 +97,18 @@ Result<void> check_new_pool_options(const Superblock& superblock, const MakePool
   }
   if (!options.base_directory.empty()) spdlog::info("--base has no effect on the existing pool");
   return {};
+}
+
+// Unlike the other options for a new pool, --partitions determines the files of each machine.
+Result<void> check_partition_count(const Superblock& superblock, const RingOptions& ring) {
+  if (ring.machines.empty() || superblock.partitions.count == ring.partition_count) return {};
+  if (superblock.is_partitioned()) {
+    return make_error(EINVAL, "the pool has {0} partitions; give every machine --partitions {0}",
+                      superblock.partitions.count);
+  }
+  return make_error(EINVAL,
+                    "--partitions cannot change an existing pool, which has none; create a new "
+                    "pool, and copy the files with `poolfs export` and `import`");
 }
 
 // A file that is missing or damaged is checked when it is copied from its peer.
@@ -112,7 +137,12 @@ Result<int> serve_replicas(const ServeArguments& arguments) {
   std::string url = format_member_url(arguments.ring.machines);
   if (!is_ring)
     services.front()->visit_server([&](MemoryServer& server) { url = server.get_url(); });
-  return serve_until_stopped(arguments, url, services);
+  const ReplicaServiceOptions& first_replica = replicas.front();
+  if (!arguments.formatter || first_replica.member_index != 0 || !first_replica.create_member)
+    return serve_until_stopped(arguments, url, services);
+  return serve_until_stopped(arguments, url, services, [&](const std::stop_token& stop_token) {
+    return arguments.formatter->ensure_formatted(first_replica.pool_url.members, key, stop_token);
+  });
 }
 
 Result<int> serve_single_copy(const ServeArguments& arguments) {
@@ -142,9 +172,9 @@ Result<int> run_serve(ServeArguments& arguments) {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   TRY(raise_descriptor_limit());  // Every host has up to a few dozen connections.
   arguments.options.path = arguments.pool_path;
-  arguments.options.check_superblock = [options =
-                                            arguments.new_pool](const Superblock& superblock) {
-    return check_new_pool_options(superblock, options);
+  arguments.options.check_superblock = [&arguments](const Superblock& superblock) -> Result<void> {
+    TRY(check_partition_count(superblock, arguments.ring));
+    return check_new_pool_options(superblock, arguments.new_pool);
   };
   arguments.options.server.process = std::make_shared<ServerProcess>();
   if (arguments.pool_path.empty()) {
@@ -253,6 +283,27 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
   command.get_option("--base")->get_validator(0)->active(false);
 }
 
+Result<void> plan_new_pool(ServeArguments& arguments) {
+  MakePoolOptions& options = arguments.new_pool;
+  RingOptions& ring = arguments.ring;
+  const auto machine_count = static_cast<uint32_t>(ring.machines.size());
+  if (options.partition_count == 0)
+    options.partition_count = std::min(2 * machine_count, kMaxPartitionCount);
+  if (options.partition_count > 1) {
+    ring.partition_count = options.partition_count;
+  } else {
+    options.server_count = static_cast<uint32_t>(compute_ring_placement(machine_count).size());
+  }
+  options.should_record_options = true;
+  if (options.size == 0) return {};
+  if (!arguments.is_temporary) TRY(check_pool_survives_logout(arguments.pool_path));
+  if (ring.partition_count != 0) arguments.formatter = std::make_shared<RingFormatter>(options);
+  ring.make_first_member = [options, formatter = arguments.formatter](const auto& path) {
+    return formatter ? formatter->make_first_member(path) : run_mkfs(path, options);
+  };
+  return {};
+}
+
 void define_serve(CLI::App& program) {
   const auto arguments = std::make_shared<ServeArguments>();
   CLI::App& command = add_command(
@@ -272,15 +323,7 @@ void define_serve(CLI::App& program) {
       return make_error(EINVAL, "--failover-timeout must be {}ms to {}h",
                         kMinFailoverTimeout.count(), kMaxFailoverTimeout.count());
     }
-    arguments->new_pool.server_count =
-        static_cast<uint32_t>(compute_ring_placement(arguments->ring.machines.size()).size());
-    arguments->new_pool.should_record_options = true;
-    if (arguments->new_pool.size != 0) {
-      if (!arguments->is_temporary) TRY(check_pool_survives_logout(arguments->pool_path));
-      arguments->ring.make_first_member = [options = arguments->new_pool](const auto& path) {
-        return run_mkfs(path, options);
-      };
-    }
+    TRY(plan_new_pool(*arguments));
     return run_serve(*arguments);
   });
 }

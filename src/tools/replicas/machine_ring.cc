@@ -8,7 +8,6 @@
 #include "pool/remote/remote_pool.h"
 #include "pool/ring_placement.h"
 #include "pool/striped/striped_member.h"
-#include "poolfs/make_pool.h"
 #include "tools/replicas/replication_report.h"
 
 namespace poolfs {
@@ -115,9 +114,8 @@ Result<void> create_further_member(const MemberAddresses& first_member, uint32_t
   if (!superblock) return obstacle;
   if (options.check_superblock) TRY(options.check_superblock(*superblock));
   spdlog::info("{}: creates member {}", path.string(), member_index);
-  Result<void> result = make_pool_member(path, **pool, member_index, false);
-  if (!result && (result.error().is_outage || result.error().code == ETIMEDOUT)) return obstacle;
-  return result;
+  TRY(decode_superblock(**pool, *superblock));
+  return make_empty_member(path, *superblock, member_index, false);
 }
 
 }  // namespace
@@ -135,19 +133,27 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
                       "each failover",
                       count, kMinRingSize, kMaxMemberCount);
   }
-  const std::vector<MemberAddresses> members = TRY(expand_ring(ring.machines));
+  const bool is_partitioned = ring.partition_count != 0;
+  if (is_partitioned && ring.partition_count < count) {
+    return make_error(EINVAL, "--partitions is {}, but each of the {} machines needs one",
+                      ring.partition_count, count);
+  }
+  const bool has_metadata_member = !is_partitioned && has_metadata_machines(count);
+  const std::vector<MemberAddresses> members =
+      TRY(expand_ring(ring.machines, ring.partition_count));
   std::vector<std::string> machine_addresses(count);
   for (size_t index = 0; index < count; ++index) {
     machine_addresses[index] = TRY(get_replica_address(ring.machines[index], 0));
   }
   const size_t own_index = TRY(find_own_index(ring, machine_addresses));
-  if (has_metadata_machines(count) && own_index == count - 1) {
+  if (has_metadata_member && own_index == count - 1) {
     TRY(check_no_member_file(common_options.path, count));
   }
   const bool is_ring_local = std::ranges::all_of(machine_addresses, [](const std::string& address) {
     return find_local_address(address).has_value();
   });
-  const std::vector<MemberPlacement> placements = compute_ring_placement(count);
+  const std::vector<MemberPlacement> placements =
+      compute_ring_placement(count, ring.partition_count);
   std::vector<ReplicaServiceOptions> replicas;
   for (uint32_t member_index = 0; member_index < placements.size(); ++member_index) {
     const MemberPlacement& placement = placements[member_index];
@@ -157,13 +163,14 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
     options.file_index = static_cast<uint8_t>(placement[replica_index].file_index);
     options.path = get_replica_path(common_options.path, options.file_index);
     options.member_index = member_index;
-    options.pool_url = {members, ring.machines};
+    options.pool_url = {members};
+    if (!is_partitioned) options.pool_url.machines = ring.machines;
     options.own_address = members[member_index][replica_index];
     options.peer_address = members[member_index][1 - replica_index];
     options.server.listen_address = choose_listen_address(options.own_address, is_ring_local);
     options.arbiter_addresses = list_third_machines(placement, machine_addresses);
     // A metadata machine has no other replica, whose peer could be the arbiter.
-    if (has_metadata_machines(count) && member_index == 0) options.arbiter_member = members[1];
+    if (has_metadata_member && member_index == 0) options.arbiter_member = members[1];
     if (replica_index != 0) continue;
     options.prefers_primary_role = true;
     options.create_member = [ring, members, member_index, options, key] {
@@ -174,6 +181,7 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
   // All replicas of a machine catch up at once, and their queues add up on its link.
   for (ReplicaServiceOptions& options : replicas) {
     options.copy_window_size /= divide_up(replicas.size(), 2);
+    if (is_partitioned) options.server.primary_count = divide_up(replicas.size(), 2);
   }
   return replicas;
 }

@@ -9,6 +9,7 @@ namespace poolfs {
 struct RingOptions {
   std::vector<std::string> machines;  // HOST or HOST:PORT.
   std::string own_machine;            // By default, the one whose address this machine has.
+  uint32_t partition_count = 0;       // 0 for a striped pool.
   // Formats member 0 at a path. If set, the ring creates a pool when no machine has any file.
   std::function<Result<void>(const std::filesystem::path&)> make_first_member;
 };

@@ -169,7 +169,7 @@ Result<void> ReplicaService::check_peer(const ReplicaStatus& status,
   if (peer.identity.is_known() && peer.identity.member_index != expected_index) {
     return make_error(EINVAL,
                       "has member {} instead of member {}; list --machines in the same order on "
-                      "every machine",
+                      "every machine, with the same --partitions",
                       peer.identity.member_index, expected_index);
   }
   return check_same_member(status.identity, peer);

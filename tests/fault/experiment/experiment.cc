@@ -31,10 +31,12 @@ TestClusterOptions make_cluster_options(const ExperimentOptions& options, const 
   if (options.should_use_cache_tree)
     arguments.emplace_back("--mount-option=--http-listen=127.0.0.1:0");
   if (options.should_use_grpc) arguments.emplace_back("--mount-option=--grpc-listen=127.0.0.1:0");
+  if (options.places_inodes_at_random) arguments.emplace_back("--random-placement");
   for (const std::string& option : options.mount_options)
     arguments.push_back("--mount-option=" + option);
   return {.host_count = options.host_count,
           .server_count = options.server_count,
+          .is_partitioned = options.is_partitioned,
           .replica_count = options.replica_count,
           .size = std::to_string(options.pool_size),
           .extra_arguments = arguments,
