@@ -34,6 +34,7 @@ size_t get_checksum_offset(std::span<const std::byte> record) {
   switch (static_cast<RecordKind>(record[offsetof(InodeRecord, kind)])) {
     case RecordKind::kInode:
     case RecordKind::kInodeWithOrigin:
+    case RecordKind::kDirectoryCopy:
       return offsetof(InodeRecord, checksum);
     case RecordKind::kName:
       return offsetof(NameRecord, checksum);

@@ -38,10 +38,10 @@ Result<EntryKey> decode_key(std::span<const std::byte> record) {
     const size_t offset = header.kind == RecordKind::kName ? sizeof(NameRecord) : kKeyNameOffset;
     if (record.size() >= offset + header.name_length) {
       const auto* name = reinterpret_cast<const char*>(record.data() + offset);
+      const bool is_inode =
+          header.kind == RecordKind::kInodeWithOrigin || header.kind == RecordKind::kDirectoryCopy;
       return EntryKey{
-          header.kind == RecordKind::kInodeWithOrigin ? RecordKind::kInode : header.kind,
-          header.owner,
-          {name, header.name_length}};
+          is_inode ? RecordKind::kInode : header.kind, header.owner, {name, header.name_length}};
     }
   }
   return make_corruption_error("a record of {} bytes is shorter than its key", record.size());
@@ -81,7 +81,7 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
     return make_corruption_error("an inode record has only {} bytes", bytes.size());
   }
   // Each copy has a constant size, so that the compiler inlines it.
-  const bool has_origin = record.kind == RecordKind::kInodeWithOrigin;
+  const bool has_origin = header_size == sizeof(InodeRecord);
   has_origin ? copy_bytes(bytes.first(sizeof(InodeRecord)), get_writable_bytes(record))
              : copy_bytes(bytes.first(offsetof(InodeRecord, origin)), get_writable_bytes(record));
   if ((!has_origin && record.kind != RecordKind::kInode) || !is_valid_type(record.mode) ||
@@ -92,8 +92,31 @@ Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byt
       (record.has_flag(kImmutable) && !S_ISREG(record.mode) && !S_ISDIR(record.mode))) {
     return make_corruption_error("the record of inode {} is invalid", to_integer(record.number));
   }
+  if (record.is_distributed()) [[unlikely]] {
+    TRY(locate_unit(layout, Heap::kLine, TRY(decode_directory_copy(bytes)).header.count_line));
+    if (S_ISDIR(record.mode) && layout.is_partitioned()) return DecodedInode{record, {}};
+    return make_corruption_error("inode {} cannot be distributed", to_integer(record.number));
+  }
   return DecodedInode{record,
                       TRY(decode_extents(layout, bytes.subspan(header_size), record.tree_height))};
+}
+
+Result<DirectoryCopy> decode_directory_copy(std::span<const std::byte> bytes) {
+  if (bytes.size() >= sizeof(InodeRecord) + sizeof(DirectoryCopyHeader)) {
+    const auto& header =
+        view_as_array<DirectoryCopyHeader>(bytes.subspan(sizeof(InodeRecord))).front();
+    const auto rest = bytes.subspan(sizeof(InodeRecord) + sizeof(header));
+    const size_t versions_size = header.version_count * sizeof(uint64_t);
+    if (header.state <= BarrierState::kLacksVersions &&
+        rest.size() >= versions_size + header.name_length) {
+      return DirectoryCopy{
+          header,
+          view_as_array<uint64_t>(rest.first(versions_size)),
+          {reinterpret_cast<const char*>(rest.data() + versions_size), header.name_length}};
+    }
+  }
+  return make_corruption_error("a record of {} bytes is no valid copy of a directory",
+                               bytes.size());
 }
 
 Result<DecodedName> decode_name(std::span<const std::byte> bytes) {

@@ -26,6 +26,7 @@ constexpr uint32_t get_base_serial_number(InodeNumber inode) {
 enum class RecordKind : uint8_t {
   kInode = 0x01,
   kInodeWithOrigin = 0x11,  // Its key has kInode.
+  kDirectoryCopy = 0x21,    // Of a distributed directory. Its key has kInode.
   kName = 0x12,
   kLocks = 0x03,
   kExtendedAttributes = 0x04,
@@ -120,7 +121,7 @@ struct InodeRecord {
   uint32_t gid = 0;
   uint32_t link_count = 0;  // 1 for a directory that has a name.
   uint32_t line = 0;
-  uint64_t size = 0;
+  uint64_t size = 0;  // In a kDirectoryCopy, the serial number, since each copy has its own line.
   uint32_t block_count = 0;
   uint32_t checksum = 0;
   InodeNumber parent{};  // Of a directory. Of a regular file, Attributes::publish_directory.
@@ -129,13 +130,14 @@ struct InodeRecord {
   Origin origin{};  // Stored only if it is known, so that an older record never grows (R8).
 
   size_t get_stored_size() const {
-    return kind == RecordKind::kInodeWithOrigin ? sizeof(InodeRecord)
-                                                : offsetof(InodeRecord, origin);
+    return kind == RecordKind::kInodeWithOrigin || is_distributed() ? sizeof(InodeRecord)
+                                                                    : offsetof(InodeRecord, origin);
   }
+  bool is_distributed() const { return kind == RecordKind::kDirectoryCopy; }
   // The line of an overlay inode never changes, and no other inode has it meanwhile.
   uint32_t get_serial_number() const {
-    return is_base_inode(number) ? get_base_serial_number(number)
-                                 : kFirstOverlaySerialNumber + line;
+    if (is_base_inode(number)) return get_base_serial_number(number);
+    return is_distributed() ? static_cast<uint32_t>(size) : kFirstOverlaySerialNumber + line;
   }
   DirectoryLabel get_label() const {
     return S_ISDIR(mode) ? std::bit_cast<DirectoryLabel>(device) : DirectoryLabel{};
@@ -178,6 +180,32 @@ struct DecodedInode {
   std::span<const Extent> root;
 };
 Result<DecodedInode> decode_inode(const Layout& layout, std::span<const std::byte> bytes);
+
+// What the latest barrier has done to a copy. See fs/directory/barrier.h.
+enum class BarrierState : uint8_t { kPending, kHasVersions, kLacksVersions };
+
+// Follows the InodeRecord of a kDirectoryCopy. It is followed by the shard versions and the name.
+struct DirectoryCopyHeader {
+  uint32_t barrier_count = 0;  // Equal in all copies.
+  uint32_t count_line = 0;     // Its first word counts the subdirectories in this partition.
+  uint32_t record_count = 0;   // With kHasVersions: the copy's name records at the barrier.
+  uint16_t version_count = 0;
+  uint8_t name_length = 0;
+  BarrierState state = BarrierState::kLacksVersions;
+};
+static_assert(sizeof(DirectoryCopyHeader) == 16 && offsetof(DirectoryCopyHeader, state) == 15);
+
+struct DirectoryCopy {
+  DirectoryCopyHeader header;
+  std::span<const uint64_t> shard_versions;  // With kHasVersions: those at the barrier.
+  std::string_view name;                     // In the directory's parent. Empty for the root.
+
+  size_t get_record_size() const {
+    return sizeof(InodeRecord) + sizeof(header) + shard_versions.size_bytes() + name.size();
+  }
+};
+// `bytes` is the whole record.
+Result<DirectoryCopy> decode_directory_copy(std::span<const std::byte> bytes);
 
 // {shard: 8, version: 56}: the instant at which a directory entry was added or removed.
 struct ShardVersion {

@@ -24,7 +24,9 @@ struct RetentionRequest {
   uint64_t directory_mask = 0;  // Has the bit of each directory that is being listed.
 
   // Follows the ClockWord, so that a remote host refreshes both with one load.
-  static PoolOffset get_address(const Layout& layout) { return layout.get_global_word(5); }
+  static PoolOffset get_address(const Layout& layout, PartitionIndex partition = {}) {
+    return layout.get_global_word(5, partition);
+  }
   static uint64_t compute_mask(InodeNumber directory) {
     return uint64_t{1} << ((to_integer(directory) * 0x9e3779b97f4a7c15) >> 32) % kMaskBits;
   }

@@ -46,6 +46,10 @@ class TransferSupport {
   // the superuser.
   static Result<InodeNumber> find_base_entry(FileSystem& file_system, const Caller& caller,
                                              InodeNumber directory, std::string_view name);
+  // In a partitioned pool, distributes `directory` and each directory above it, except those with
+  // more than a few entries. No caller can observe a change.
+  static Result<void> distribute_path(FileSystem& file_system, const Caller& caller,
+                                      InodeNumber directory);
   // True if `directory` cannot be renamed or removed, since a sealed link resolves through it.
   static Result<bool> is_traversed(FileSystem& file_system, const Caller& caller,
                                    InodeNumber directory);

@@ -147,6 +147,10 @@ class Transaction {
   // was current. Call refresh() first to save a round trip.
   Result<uint64_t> load_unvalidated(PoolOffset address);
 
+  // Follows loads that have bypassed the transaction. The read set is then validated again, so that
+  // it is known to have been current during those loads.
+  void require_validation() { is_validated_ = false; }
+
   // If the previous attempt's commit failed in its comparisons, returns the word that it found at
   // `address`. Returns nothing on a mapped host, and after any further batch.
   std::optional<Word> find_compared_word(PoolOffset address) const;

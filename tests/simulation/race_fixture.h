@@ -21,10 +21,11 @@ class RaceFixture : public testing::TestWithParam<bool> {
   static void explore_race(const Scenario::Preparation& prepare,
                            const std::function<void(Scenario&)>& interfere,
                            uint64_t sampling_period = 1,
-                           uint32_t bucket_count = Scenario::kDefaultBucketCount) {
+                           uint32_t bucket_count = Scenario::kDefaultBucketCount,
+                           Partitioning partitioning = get_default_partitioning()) {
     uint64_t access_index = 0;
     for (bool is_stopped = true; is_stopped; access_index += sampling_period) {
-      Scenario scenario(GetParam(), 1, 3, 1, 0, bucket_count);
+      Scenario scenario(GetParam(), 1, 3, 1, 0, bucket_count, partitioning);
       scenario.cluster.get_simulator().set_clock_frozen(false);
       is_stopped =
           scenario.run_victim(prepare, access_index, [&] { scenario.victim_host.process.pause(); });

@@ -5,18 +5,30 @@
 
 #include <cstdlib>
 
+#include "fs/transfer_support.h"
 #include "simulation/cluster/final_check.h"
 
 namespace poolfs::simulation {
 
 using enum OperationKind;
 
+Partitioning get_default_partitioning() {
+  const char* name = std::getenv("POOLFS_SIMULATION_PARTITIONS");
+  if (name == nullptr) return Partitioning::kNone;
+  return name == std::string_view("random") ? Partitioning::kRandom : Partitioning::kDistributed;
+}
+
 Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
-                   uint32_t workers_per_host, uint32_t retained_name_count, uint32_t bucket_count)
+                   uint32_t workers_per_host, uint32_t retained_name_count, uint32_t bucket_count,
+                   Partitioning partitioning)
     : cluster({.simulator = {.is_remote = is_remote, .is_clock_frozen = true},
                .format = {.max_hosts = max_hosts,
                           .lease = kLeaseTicks * kTickInterval,
                           .member_count = member_count,
+                          .partition_count =
+                              is_remote && member_count == 1 && partitioning != Partitioning::kNone
+                                  ? 3U
+                                  : 1U,
                           .workers_per_host = workers_per_host,
                           .hazard_slots_per_host = 16,
                           .removal_log_capacity = 2,
@@ -27,14 +39,15 @@ Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
                           .word_line_count = 128,
                           .listing_page_count = 128 + retained_name_count / kNamesPerListingPage,
                           .data_block_count = 128,
-                          .stripe_size = kBlockSize},
+                          .stripe_size = kBlockSize,
+                          .places_inodes_at_random = partitioning == Partitioning::kRandom},
                .has_base_content = true}) {
   cluster.report_error(cluster.join_host(survivor_host));
   cluster.report_error(cluster.join_host(victim_host));
-  create_tree();
+  create_tree(partitioning);
 }
 
-void Scenario::create_tree() {
+void Scenario::create_tree(Partitioning partitioning) {
   const auto create_directory = [&](InodeNumber parent, const char* name) {
     return execute_checked(victim, make_operation(kMakeDirectory, parent, name))
         .outcome.attributes.inode;
@@ -42,6 +55,11 @@ void Scenario::create_tree() {
   first_directory = create_directory(kRootInode, "n6");
   second_directory = create_directory(kRootInode, "n7");
   empty_directory = create_directory(first_directory, "n2");
+  if (partitioning == Partitioning::kDistributed) {
+    for (const InodeNumber directory : {empty_directory, second_directory})
+      cluster.report_error(
+          TransferSupport::distribute_path(*victim_host.file_system, {}, directory));
+  }
   for (const Operation& create :
        {make_create(first_directory, "n1"), make_create(second_directory, "n0")}) {
     const OperationId handle = execute_checked(victim, create).id;

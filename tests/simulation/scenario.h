@@ -16,6 +16,15 @@ struct ScenarioTree {
   OperationId file_handle = kNoHandle;  // The victim's.
 };
 
+enum class Partitioning : uint8_t {
+  kNone,
+  kDistributed,  // Three partitions, and every directory of the ScenarioTree is distributed.
+  kRandom,       // Three partitions, with FormatOptions::places_inodes_at_random.
+};
+
+// POOLFS_SIMULATION_PARTITIONS=distributed or =random selects that for every remote scenario.
+Partitioning get_default_partitioning();
+
 // Two hosts: a victim that is stopped, and a survivor.
 class Scenario : public ScenarioTree {
  public:
@@ -30,7 +39,8 @@ class Scenario : public ScenarioTree {
   // The clock is frozen. The pool gets additional space for `retained_name_count` copies of names.
   explicit Scenario(bool is_remote, uint32_t member_count = 1, uint32_t max_hosts = 3,
                     uint32_t workers_per_host = 1, uint32_t retained_name_count = 0,
-                    uint32_t bucket_count = kDefaultBucketCount);
+                    uint32_t bucket_count = kDefaultBucketCount,
+                    Partitioning partitioning = get_default_partitioning());
 
   // Runs the action, and calls `stop` before its access with `access_index`. Returns false if the
   // action has no such access.
@@ -53,7 +63,7 @@ class Scenario : public ScenarioTree {
   size_t first_action_index = 0;  // In the history.
 
  private:
-  void create_tree();
+  void create_tree(Partitioning partitioning);
 };
 
 Operation make_operation(OperationKind kind, InodeNumber inode, std::string name = "");

@@ -51,14 +51,19 @@ Result<void> CheckPass::account_inode(const DecodedInode& inode, SlotIndex slot,
   const InodeRecord& record = inode.record;
   // Its link is a global word, not a name.
   const bool is_image_checksum_file = record.number == image_checksum_file_ && !record.is_orphan();
+  const OwnerCounts::Category category =
+      record.is_orphan() ? &HeapAccount::orphaned : &HeapAccount::live;
+  if (layout_.get_partition(slot) != layout_.get_home_partition(record.number)) {
+    TRY(owner_counts_.claim_record(RecordReference(word.value), category));
+    TRY(owner_counts_.claim_units(Heap::kLine, record.line, 1, category));
+    return account_shards(record, category);
+  }
   if (has_inode_summary(record.number, record.mode)) {
     inodes_[record.number].record = record;
   } else {
     files_.push_back({record.number, uint32_t{record.mode} & S_IFMT, record.get_serial_number(),
                       record.link_count - (is_image_checksum_file ? 1 : 0)});
   }
-  const OwnerCounts::Category category =
-      record.is_orphan() ? &HeapAccount::orphaned : &HeapAccount::live;
   TRY(owner_counts_.claim_record(RecordReference(word.value), category));
   if (is_base_inode(record.number) && record.link_count == 0)
     unused_base_contents_.insert(record.number);
@@ -147,9 +152,10 @@ Result<void> CheckPass::account_shards(const InodeRecord& directory,
     TRY(owner_counts_.claim_units(Heap::kLine, shard.line, 1, category));
     TRY(loader_.load_words(layout_.get_unit(Heap::kLine, shard.line), words));
     const auto root = ShardRoot::decode(words[kShardRootWord].value);
-    summary.shard_versions.push_back(TRY(decode_shard_version(words[kShardVersionWord].value)));
+    summary.shard_versions[layout_.get_partition(Heap::kLine, directory.line)].push_back(
+        TRY(decode_shard_version(words[kShardVersionWord].value)));
     summary.shard_entry_count += words[kShardEntryCountWord].value;
-    summary.shard_subdirectory_count += root.subdirectory_count;
+    if (!directory.is_distributed()) summary.shard_subdirectory_count += root.subdirectory_count;
     if (root.height == 0) continue;
     TRY(account_page(directory.number, root.page, root.height,
                      {.parent = shard.line, .is_root = true}, category));
@@ -225,6 +231,7 @@ Result<void> CheckPass::check_inode(InodeNumber number, const InodeSummary& summ
                                  record.link_count);
   }
   if (!is_directory) return {};
+  TRY(check_copies(record, summary));
   if (record.has_flag(kDeleting) || record.has_flag(kDeleted)) {
     lost_whiteout_count_ -= base.entry_count + summary.entry_count;
     return {};

@@ -49,11 +49,22 @@ Result<void> CheckPass::check_name(const NameSummary& name, bool is_listed) {
     file_names_.push_back({record.inode, type, record.serial_number});
   if (!is_listed)
     return make_corruption_error("it is missing from listing page {}", record.listing_page);
-  const InodeSummary& parent = inodes_[record.parent];
+  InodeSummary& parent = inodes_[record.parent];
+  const PartitionIndex partition =
+      layout_.get_partition(name.reference.get_heap(), name.reference.get_unit());
+  const PartitionIndex expected_partition = parent.record && parent.record->is_distributed()
+                                                ? name.hashed_partition
+                                                : layout_.get_home_partition(record.parent);
+  if (partition != expected_partition ||
+      partition != layout_.get_partition(Heap::kPage, record.listing_page)) {
+    return make_corruption_error("it is not wholly in partition {}",
+                                 to_integer(expected_partition));
+  }
+  const std::vector<uint64_t>& shard_versions = parent.shard_versions[partition];
   const bool has_valid_insert_version =
-      record.insert_version.get_shard_index() < parent.shard_versions.size() &&
+      record.insert_version.get_shard_index() < shard_versions.size() &&
       record.insert_version.get_version() <=
-          parent.shard_versions[record.insert_version.get_shard_index()];
+          shard_versions[record.insert_version.get_shard_index()];
   // Freeing a directory removes its shards in several transactions, so a remaining name may refer
   // to a shard that is gone.
   if (!has_valid_insert_version && !(parent.record && parent.record->has_flag(kDeleting))) {

@@ -88,23 +88,32 @@ class CheckPass {
   Result<std::vector<RepairStep>> plan_repair();
 
  private:
+  struct CopySummary {
+    InodeRecord record;
+    uint32_t barrier_count = 0;
+    std::string name;
+    std::array<uint64_t, 3> times{};
+  };
   // What the pass has seen of a directory or a base inode. For a base inode, the counts of names
   // are differences from the base image.
   struct InodeSummary {
-    std::optional<InodeRecord> record;
+    std::optional<InodeRecord> record;  // In its home.
+    std::vector<CopySummary> copies;
     int64_t name_count = 0;
     InodeNumber naming_directory{};
+    std::string name;  // In `naming_directory`.
     int64_t entry_count = 0;
     int64_t name_record_count = 0;
     int64_t subdirectory_count = 0;
     uint64_t shard_entry_count = 0;
     uint64_t shard_subdirectory_count = 0;
-    std::vector<uint64_t> shard_versions;
+    std::map<PartitionIndex, std::vector<uint64_t>> shard_versions;
     bool is_reachable = false;
   };
   struct NameSummary {
     NameRecord record;
     RecordReference reference;
+    PartitionIndex hashed_partition{};  // Its partition if its directory is distributed.
 
     uint64_t get_position() const {
       return uint64_t{record.listing_page} * kWordsPerPage + record.listing_slot;
@@ -189,6 +198,12 @@ class CheckPass {
   bool has_matching_counts(const InodeSummary& directory) const;
   Result<void> check_reachable(InodeNumber directory);
   Result<void> check_attribute_records() const;
+
+  // check_copies.cc
+  // For what a copy of a distributed directory has in addition to a local directory.
+  Result<void> account_copy(const InodeRecord& record, std::span<const std::byte> bytes,
+                            SlotIndex slot);
+  Result<void> check_copies(const InodeRecord& directory, const InodeSummary& summary) const;
 
   // check_data.cc
   bool should_check_data(SlotIndex slot) const {

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "admin/fsck/check_pass.h"
+#include "fs/directory/placement.h"
 #include "fs/reclaim/reclaim.h"
 #include "txn/record_batch.h"
 
@@ -94,7 +95,13 @@ Result<void> CheckPass::prefetch_inode_trees(std::span<const PoolOperation> reco
 Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
                                    std::span<const std::byte> record) {
   TRY(verify_record(layout_, record));
-  const EntryKey key = TRY(decode_key(record));
+  EntryKey key = TRY(decode_key(record));
+  // check_name() and check_copies() decide whether these belong to the partition of their slot.
+  if (key.kind == RecordKind::kName ||
+      (key.kind == RecordKind::kInode &&
+       TRY(decode_inode(layout_, record)).record.is_distributed())) {
+    key.partition = layout_.get_partition(slot);
+  }
   const auto hash = KeyHash::compute(layout_, key);
   const uint32_t position = get_slot_position(value);
   if (get_slot_tag(value) != make_slot_tag(hash.fingerprint, position) ||
@@ -132,7 +139,10 @@ Result<void> CheckPass::account_entry(SlotIndex slot, const Word& word,
   const RecordReference reference(word.value);
   if (key.kind == RecordKind::kInode) {
     const DecodedInode inode = TRY(decode_inode(layout_, record));
-    if (inode.record.needs_reclamation()) slots_to_reclaim_.push_back(slot);
+    if (inode.record.is_distributed()) TRY(account_copy(inode.record, record, slot));
+    if (inode.record.needs_reclamation() &&
+        layout_.get_partition(slot) == layout_.get_home_partition(key.owner))
+      slots_to_reclaim_.push_back(slot);
     return account_inode(inode, slot, word);
   }
   TRY(owner_counts_.claim_record(reference, &HeapAccount::live));
@@ -152,7 +162,10 @@ Result<void> CheckPass::account_entry(SlotIndex slot, const Word& word,
 
 Result<void> CheckPass::account_name(const DecodedName& name, RecordReference reference) {
   const NameRecord& record = name.record;
-  names_.push_back({record, reference});
+  names_.push_back({record, reference,
+                    layout_.is_partitioned()
+                        ? hash_name_to_partition(layout_, record.parent, name.name)
+                        : PartitionIndex{0}});
   ++inodes_[record.parent].name_record_count;
   const auto count_name = [&](InodeNumber inode, uint32_t type, int count) {
     if (has_inode_summary(inode, type) && get_image_index(inode) == 0)
@@ -174,8 +187,10 @@ Result<void> CheckPass::account_name(const DecodedName& name, RecordReference re
   ++counts_.name_count;
   const uint32_t type = uint32_t{record.type} << kTypeShift;
   count_name(record.inode, type, 1);
-  if (S_ISDIR(type) && get_image_index(record.inode) == 0)
+  if (S_ISDIR(type) && get_image_index(record.inode) == 0) {
     inodes_[record.inode].naming_directory = record.parent;
+    inodes_[record.inode].name = name.name;
+  }
   return {};
 }
 

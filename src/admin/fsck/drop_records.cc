@@ -54,17 +54,19 @@ Result<void> replace_by_orphan(Context& context, const DamagedOrphan& file) {
 
 Result<std::string> apply_step(Context& context, const DamagedName& name) {
   Inode directory = TRY(load_directory(context, name.directory));
-  const DirectoryShard shard = TRY(enter_shard(context, directory));
+  const PartitionIndex partition = context.layout.get_partition(name.slot);
+  const DirectoryShard shard = TRY(enter_shard(context, directory, partition));
   const bool is_restored = name.base_inode != kNoInode;
   if (!is_restored) TRY(add_to_counts(context, shard, -1, 0));
   TableEntry entry = TRY(load_damaged_entry(context, name.slot));
   if (!name.hidden_base_name.empty()) {
-    entry.hash = KeyHash::compute(context.layout,
-                                  {RecordKind::kName, name.directory, name.hidden_base_name});
+    entry.hash = KeyHash::compute(
+        context.layout, {RecordKind::kName, name.directory, name.hidden_base_name, partition});
     // Without an inode, this is a whiteout.
     Name replacement{.directory = name.directory,
                      .entry_name = name.hidden_base_name,
                      .inode = name.base_inode,
+                     .partition = partition,
                      .entry = entry,
                      .listing_position = name.position};
     if (is_restored) {
@@ -91,7 +93,7 @@ Result<std::string> apply_step(Context& context, const NameOfDamagedFile& file) 
   Name name = TRY(find_name(context, directory, file.name));
   if (name.inode != record.inode || TRY(has_slot_changed(context, file.inode_slot)))
     return make_error(ErrorKind::kPreconditionFailed);
-  TRY(remove_name(context, TRY(enter_shard(context, directory)), name));
+  TRY(remove_name(context, TRY(enter_shard(context, directory, name.partition)), name));
   TRY(context.txn.add_to_write_set(context.layout.get_slot(file.inode_slot.slot)));
   if (file.is_last_name)
     TRY(replace_by_orphan(context, {record.inode, record.serial_number - kFirstOverlaySerialNumber,

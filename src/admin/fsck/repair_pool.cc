@@ -26,7 +26,7 @@ Result<uint64_t> remove_unchanged_file(Context& context, const CheckPass::FileNa
   Inode inode = TRY(load_named_inode(context, name));
   if (name.inode != file.inode || inode.content_version != content_version)
     return make_error(ErrorKind::kPreconditionFailed, "it has changed since the check");
-  const DirectoryShard shard = TRY(enter_shard(context, directory));
+  const DirectoryShard shard = TRY(enter_shard(context, directory, name.partition));
   TRY(drop_link(context, name, inode));
   TRY(remove_name(context, shard, name));
   return inode.content_version;

@@ -2,7 +2,9 @@
 
 #include <future>
 
+#include "fs/directory/distribution.h"
 #include "fs/directory/shards.h"
+#include "fs/inode/directory_copies.h"
 #include "fs/lifecycle/joined_volume.h"
 #include "host/pool_level.h"
 
@@ -43,18 +45,25 @@ Result<void> initialize_hosts(PoolContext& pool_context, uint32_t first_index, u
   return {};
 }
 
-// Gives the root its first shard, so that a pool whose files have been removed is as it was when
-// new.
+// Distributes the root of a partitioned pool. Gives each copy of the root its first shard, so that
+// a pool whose files have been removed is as it was when new.
 Result<void> initialize_root(const PoolContext& pool_context) {
   const auto joined = TRY(JoinedVolume::join(
       std::make_unique<PoolContext>(pool_context.pool, pool_context.layout,
                                     pool_context.environment),
       {.has_maintenance_thread = false, .environment = &pool_context.environment}));
+  if (pool_context.layout.is_partitioned()) {
+    TRY(joined->volume.run({}, Access::kWrite, [](Context& context) -> Result<void> {
+      Inode root = TRY(load_directory(context, kRootInode));
+      return root.is_sealed ? Result<void>() : distribute_directory(context, root, "");
+    }));
+  }
   return joined->volume.run({}, Access::kWrite, [](Context& context) -> Result<void> {
-    Inode root = TRY(load_directory(context, kRootInode));
+    const Inode root = TRY(load_directory(context, kRootInode));
     if (root.is_sealed) return {};
-    const DirectoryShard shard = TRY(enter_shard(context, root));
-    return context.txn.store(get_shard_word(context.layout, shard.line, kShardTimeWord), 0);
+    for (Inode& copy : TRY(load_copies(context, root)))
+      TRY(enter_shard_keeping_times(context, copy));
+    return {};
   });
 }
 

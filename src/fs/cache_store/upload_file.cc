@@ -45,10 +45,10 @@ uint64_t UploadFile::compute_key(std::span<const std::byte> next_data) const {
 Result<File> UploadFile::create_file() const {
   // A missing directory will inherit the mode and group that the file takes from this one.
   return retry_directory_races([&]() -> Result<File> {
-    const Attributes directory =
-        TRY(access_.find_location(access_.path.get_parent_depth())).directory;
-    return access_.file_system.create_unnamed_file(access_.caller, directory.inode,
-                                                   directory.mode & DEFFILEMODE);
+    const ObjectLocation location = TRY(access_.find_location(access_.path.get_parent_depth()));
+    return File(TRY(create_unnamed_file(
+        *access_.file_system.volume_, access_.caller, location.directory.inode,
+        access_.path.get_components()[location.depth], location.directory.mode & DEFFILEMODE)));
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fs/directory/distribution.h"
 #include "fs/inode/permissions.h"
 #include "fs/usage/tree_records.h"
 
@@ -24,11 +25,13 @@ void add_path_directory(PathDirectories* path, InodeNumber directory) {
 }
 
 // Returns the depth of `directory` below the root of its tree, up to kUnrecognizedDepth.
-Result<uint32_t> load_tree_depth(Context& context, InodeRecord directory, PathDirectories* path) {
+Result<uint32_t> load_tree_depth(Context& context, const Inode& start, PathDirectories* path) {
+  InodeRecord directory = start.record;
   uint32_t depth = 0;
   for (uint32_t count = 0; depth < kUnrecognizedDepth && directory.number != kRootInode; ++count) {
     if (count > kUnrecognizedDepth) return kUnrecognizedDepth;
-    const InodeRecord parent = TRY(load_unrecovered_inode(context, directory.parent)).record;
+    const InodeRecord parent =
+        TRY(load_unrecovered_inode(context, directory.parent, start.get_partition())).record;
     if (parent.cache_tree != directory.cache_tree) break;
     add_path_directory(path, directory.number);
     depth += count_layout_levels(get_short_name(directory.get_label()));
@@ -39,8 +42,9 @@ Result<uint32_t> load_tree_depth(Context& context, InodeRecord directory, PathDi
 
 // Returns the depth of `directory` below `scope.root`, or nothing if it may be elsewhere. A depth
 // from kUnrecognizedDepth on is not exact.
-Result<std::optional<uint32_t>> load_scope_depth(Context& context, InodeRecord directory,
+Result<std::optional<uint32_t>> load_scope_depth(Context& context, const Inode& start,
                                                  const EntryScope& scope, PathDirectories& path) {
+  InodeRecord directory = start.record;
   // The directory move word guards all further ancestors, so the write set stays bounded.
   constexpr uint32_t kMaxGuardedDepth = 32;
   const PoolOffset move_word = context.layout.get_directory_move_word();
@@ -53,7 +57,8 @@ Result<std::optional<uint32_t>> load_scope_depth(Context& context, InodeRecord d
       if (TRY(context.txn.load(move_word)) == scope.move_count) return kUnrecognizedDepth;
     }
     layout_depth += count_layout_levels(get_short_name(directory.get_label()));
-    directory = TRY(load_unrecovered_inode(context, directory.parent)).record;
+    directory =
+        TRY(load_unrecovered_inode(context, directory.parent, start.get_partition())).record;
   }
   return layout_depth;
 }
@@ -89,7 +94,8 @@ CacheEntryKind get_cache_entry_kind(const InodeRecord& file, const InodeRecord& 
 Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file,
                                              const Inode& directory, std::string_view name,
                                              PathDirectories* path) {
-  const Inode parent = TRY(load_unrecovered_inode(context, directory.record.parent));
+  const Inode parent =
+      TRY(load_unrecovered_inode(context, directory.record.parent, directory.get_partition()));
   const auto get_kind = [&](uint32_t depth) {
     return get_cache_entry_kind(file.record, directory.record, parent.record.get_label(), name,
                                 depth);
@@ -98,14 +104,15 @@ Result<CacheEntryKind> load_cache_entry_kind(Context& context, const Inode& file
   if (kind == get_kind(kUnrecognizedDepth)) return kind;
   add_path_directory(path, directory.record.number);
   add_path_directory(path, parent.record.number);
-  return get_kind(TRY(load_tree_depth(context, directory.record, path)));
+  return get_kind(TRY(load_tree_depth(context, directory, path)));
 }
 
 Result<bool> is_entry_in_scope(Context& context, const Inode& file, const Inode& directory,
                                std::string_view name, const EntryScope& scope,
                                PathDirectories& path) {
   InodeRecord record = directory.record;
-  const std::optional<uint32_t> scope_depth = TRY(load_scope_depth(context, record, scope, path));
+  const std::optional<uint32_t> scope_depth =
+      TRY(load_scope_depth(context, directory, scope, path));
   if (!scope_depth || file.is_directory()) return scope_depth.has_value();
   add_path_directory(&path, record.number);
   add_path_directory(&path, record.parent);
@@ -115,10 +122,11 @@ Result<bool> is_entry_in_scope(Context& context, const Inode& file, const Inode&
     return label;
   };
   record.set_label(get_label(record, scope.directory_name));
-  const DirectoryLabel parent_label =
-      get_label(TRY(load_unrecovered_inode(context, record.parent)).record, scope.parent_name);
+  const DirectoryLabel parent_label = get_label(
+      TRY(load_unrecovered_inode(context, record.parent, directory.get_partition())).record,
+      scope.parent_name);
   const uint32_t depth =
-      record.cache_tree == 0 ? *scope_depth : TRY(load_tree_depth(context, record, &path));
+      record.cache_tree == 0 ? *scope_depth : TRY(load_tree_depth(context, directory, &path));
   return get_cache_entry_kind(file.record, record, parent_label, name, depth) !=
          CacheEntryKind::kNone;
 }
@@ -133,7 +141,21 @@ Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_
   return make_error(EXDEV);
 }
 
-void set_short_name(Inode& directory, std::string_view name) {
+Result<bool> should_distribute_child(Context& context, const Inode& parent, std::string_view name,
+                                     bool exists) {
+  constexpr uint32_t kMaxDepth = 3;
+  constexpr int64_t kMaxChildCount = 16;
+  // A longer name is a digest, and its directory holds one cache entry.
+  constexpr size_t kMaxLength = 32;
+  if (!parent.is_distributed() || parent.record.cache_tree == 0 || name.size() > kMaxLength)
+    return false;
+  const int64_t limit = kMaxChildCount + (exists ? 1 : 0);
+  return TRY(load_tree_depth(context, parent, nullptr)) < kMaxDepth &&
+         TRY(estimate_subdirectory_count(context, parent, limit)) < limit;
+}
+
+void set_directory_name(Inode& directory, std::string_view name) {
+  directory.name = name;
   directory.record.set_label({make_short_name(name), directory.record.get_label().is_independent});
 }
 
@@ -171,10 +193,11 @@ Result<DirectoryPosition> FileSystem::get_directory_position(const Caller& calle
   InodeRecord record;
   InodeRecord parent;
   TRY(volume_->run(caller, Access::kRead, [&](Context& context) -> Result<void> {
-    record = TRY(load_directory(context, directory)).record;
+    const Inode inode = TRY(load_directory(context, directory));
+    record = inode.record;
     parent = TRY(load_unrecovered_inode(context, record.parent)).record;
     position.tree_depth =
-        record.cache_tree == 0 ? 0 : TRY(load_tree_depth(context, record, nullptr));
+        record.cache_tree == 0 ? 0 : TRY(load_tree_depth(context, inode, nullptr));
     position.scope.move_count =
         TRY(context.txn.load_unvalidated(context.layout.get_directory_move_word()));
     return {};

@@ -40,8 +40,12 @@ Result<bool> should_freeze_file(Context& context, const Inode& inode, const Inod
 // Fails with EXDEV if moving `directory` from `old_parent` to `new_parent` violates 2 or 3.
 Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_parent,
                                        const Inode& new_parent);
+// True if the subdirectory `name` of `parent` is likely to be one of a few hot directories. The
+// many directories of a fan-out spread their load by themselves.
+Result<bool> should_distribute_child(Context& context, const Inode& parent, std::string_view name,
+                                     bool exists);
 // The next three functions update a record, which the caller stores.
-void set_short_name(Inode& directory, std::string_view name);
+void set_directory_name(Inode& directory, std::string_view name);
 // For the first name of `inode`, which is no directory: moves it into the tree of `new_parent`, and
 // makes it immutable if `should_freeze`.
 void assign_cache_tree(Inode& inode, const Inode& new_parent, bool should_freeze);

@@ -15,7 +15,7 @@ Result<std::pmr::vector<InodeNumber>> load_ancestors(Context& context, const Ino
     }
     if (chain.size() > kMaxAncestorCount) return make_error(ENAMETOOLONG);
     chain.push_back(parent);
-    parent = TRY(load_unrecovered_inode(context, parent)).record.parent;
+    parent = TRY(load_unrecovered_inode(context, parent, directory.get_partition())).record.parent;
   }
   return chain;
 }

@@ -1,5 +1,6 @@
 #include "fs/directory/names.h"
 
+#include "fs/directory/placement.h"
 #include "fs/directory/retained_names.h"
 #include "fs/inode/attached_image.h"
 #include "fs/inode/file_usage.h"
@@ -20,6 +21,16 @@ Result<std::optional<ImageEntry>> find_base_entry(Context& context, const Name& 
   const ImageInode directory = TRY(context.volume.read_base_inode(connection, name.directory));
   if (directory.entry_count == 0) return std::nullopt;
   return context.get_image().find_entry(connection, directory, name.entry_name);
+}
+
+// Requires that name.entry is present.
+Result<void> decode_name_entry(Name& name) {
+  const NameRecord record = TRY(decode_name(name.entry.record)).record;
+  name.inode = record.inode;
+  name.type = uint32_t{record.type} << kTypeShift;
+  name.serial_number = record.serial_number;
+  name.listing_position = {record.listing_page, record.listing_slot};
+  return {};
 }
 
 Result<void> update_counts(Context& context, const DirectoryShard& shard, Name& name,
@@ -66,8 +77,15 @@ Result<void> log_name_removal(Context& context, const DirectoryShard& shard, con
   return append_to_removal_log(context.worker, name.entry.reference, name.directory, shard.version);
 }
 
-// Writes the record of `name`. If it replaces one, it reuses that record's table slot and listing
-// slot.
+Result<void> remove_name_record(Context& context, const DirectoryShard& shard, Name& name) {
+  TRY(count_record_changes(context, shard, 0, 1));
+  TRY(log_name_removal(context, shard, name));
+  TRY(free_listing_slot(context, name.listing_position));
+  return remove_entry(context.txn, name.entry);
+}
+
+}  // namespace
+
 Result<void> store_name(Context& context, const DirectoryShard& shard, Name& name) {
   TRY(count_record_changes(context, shard, 1, name.entry.is_present ? 1 : 0));
   if (name.entry.is_present) {
@@ -85,8 +103,6 @@ Result<void> store_name(Context& context, const DirectoryShard& shard, Name& nam
   return write_name_record(context, shard, name);
 }
 
-}  // namespace
-
 Result<Name> find_name(Context& context, const Inode& directory, std::string_view entry_name,
                        DependentReadScope read_scope) {
   TRY(check_permission(context.caller, directory, X_OK));
@@ -100,19 +116,16 @@ Result<Name> find_name(Context& context, const Inode& directory, std::string_vie
   name.directory = directory.record.number;
   name.entry_name = entry_name;
   name.cache_tree = directory.record.cache_tree;
+  name.partition = get_name_partition(context.layout, directory, entry_name);
   context.space_consumer = {name.cache_tree};
   // A directory that is not in the overlay has no name records, so a reader skips the table. A
   // writer still scans, because inserting the name needs its bucket version (R5).
   if (directory.is_in_overlay() || (context.txn.get_worker() && !directory.is_sealed)) {
-    name.entry =
-        TRY(find_entry(context.txn, {RecordKind::kName, name.directory, entry_name}, read_scope));
+    name.entry = TRY(find_entry(
+        context.txn, {RecordKind::kName, name.directory, entry_name, name.partition}, read_scope));
   }
   if (name.entry.is_present) {
-    const NameRecord record = TRY(decode_name(name.entry.record)).record;
-    name.inode = record.inode;
-    name.type = uint32_t{record.type} << kTypeShift;
-    name.serial_number = record.serial_number;
-    name.listing_position = {record.listing_page, record.listing_slot};
+    TRY(decode_name_entry(name));
   } else if (const auto base_entry = TRY(find_base_entry(context, name))) {
     name.inode = base_entry->inode;
     name.type = base_entry->type;
@@ -135,6 +148,9 @@ Result<Inode> load_named_inode(Context& context, const Name& name) {
     return make_corruption_error("an entry of directory {} refers to the invalid inode {}",
                                  to_integer(name.directory), to_integer(name.inode));
   }
+  if (inode && inode->is_distributed())
+    context.volume.get_distributed_directories().add_child(name.directory, name.entry_name,
+                                                           name.inode);
   return inode;
 }
 
@@ -155,10 +171,24 @@ Result<void> bind_name(Context& context, const DirectoryShard& shard, Name& name
 Result<void> remove_name(Context& context, const DirectoryShard& shard, Name& name) {
   TRY(update_counts(context, shard, name, kNoInode, 0, 0));
   if (TRY(find_base_entry(context, name))) return store_name(context, shard, name);
-  TRY(count_record_changes(context, shard, 0, 1));
-  TRY(log_name_removal(context, shard, name));
-  TRY(free_listing_slot(context, name.listing_position));
-  return remove_entry(context.txn, name.entry);
+  return remove_name_record(context, shard, name);
+}
+
+Result<Name> take_name_record(Context& context, const DirectoryShard& shard, const Inode& directory,
+                              std::string_view entry_name) {
+  Name name{.directory = directory.record.number,
+            .entry_name = entry_name,
+            .partition = directory.get_partition(),
+            .entry = TRY(
+                find_entry(context.txn, {RecordKind::kName, directory.record.number, entry_name})),
+            .listing_position = {}};
+  if (!name.entry.is_present) {
+    return make_corruption_error("a listed entry of directory {} is not in the table",
+                                 to_integer(name.directory));
+  }
+  TRY(decode_name_entry(name));
+  TRY(remove_name_record(context, shard, name));
+  return name;
 }
 
 Result<void> replace_name_without_log(Context& context, const DirectoryShard& shard, Name& name) {
@@ -169,8 +199,8 @@ Result<void> replace_name_without_log(Context& context, const DirectoryShard& sh
 Result<void> move_name(Context& context, const DirectoryShard& source_shard, Name& source,
                        const DirectoryShard& target_shard, Name& target, const Inode& inode) {
   target.inode_slot = get_slot_hint(inode);
-  if (source.directory != target.directory || target.exists() || target.entry.is_present ||
-      TRY(find_base_entry(context, source))) {
+  if (source.directory != target.directory || source.partition != target.partition ||
+      target.exists() || target.entry.is_present || TRY(find_base_entry(context, source))) {
     TRY(update_counts(context, target_shard, target, source.inode, source.type,
                       source.serial_number));
     TRY(store_name(context, target_shard, target));

@@ -12,8 +12,9 @@ struct Name {
   InodeNumber inode = kNoInode;
   uint32_t type = 0;  // The S_IFMT bits.
   uint32_t serial_number = 0;
-  uint16_t cache_tree = 0;  // Of `directory`.
-  SlotIndex inode_slot{};   // Only for writing the record: see kInodeSlotHintOffset.
+  uint16_t cache_tree = 0;     // Of `directory`.
+  PartitionIndex partition{};  // Of its record, its shard and its listing page.
+  SlotIndex inode_slot{};      // Only for writing the record: see kInodeSlotHintOffset.
   TableEntry entry;
   ListingPosition listing_position;  // If `entry` is present.
 
@@ -25,6 +26,7 @@ inline bool is_dot_or_dot_dot(std::string_view entry_name) {
 }
 
 // Checks the search permission and the syntax of `entry_name`, which must not be "." or "..".
+// `directory` may be any copy, but only that from load_parent() spares a further partition.
 Result<Name> find_name(Context& context, const Inode& directory, std::string_view entry_name,
                        DependentReadScope read_scope = DependentReadScope::kMetadata);
 // Fails with ENOENT if the name does not exist.
@@ -37,6 +39,13 @@ Result<void> bind_name(Context& context, const DirectoryShard& shard, Name& name
                        const Inode& inode);
 // Leaves a whiteout if the base image has the name.
 Result<void> remove_name(Context& context, const DirectoryShard& shard, Name& name);
+// Removes the record of `entry_name` from the local `directory`, even if it is a whiteout, and
+// returns what it held. The caller updates the entry count, here and for store_name().
+Result<Name> take_name_record(Context& context, const DirectoryShard& shard, const Inode& directory,
+                              std::string_view entry_name);
+// Writes the record of `name`. If it replaces one, it reuses that record's table slot and listing
+// slot.
+Result<void> store_name(Context& context, const DirectoryShard& shard, Name& name);
 // Frees the record of name.entry without reading it, and writes that of `name` into its slots. The
 // caller updates the counts of `shard`.
 Result<void> replace_name_without_log(Context& context, const DirectoryShard& shard, Name& name);

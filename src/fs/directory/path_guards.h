@@ -10,6 +10,10 @@
 
 namespace poolfs {
 
+// A prime, so that the first workers of different hosts get different guards. All hosts of a pool
+// must agree on it.
+inline constexpr uint32_t kPathGuardCount = 61;
+
 struct PathDirectory {
   InodeNumber number{};
   uint64_t content_version = 0;
@@ -19,9 +23,15 @@ struct PathDirectory {
 using PathDirectories = std::vector<PathDirectory>;
 
 // Lets a remote host's next batch fetch the words that require_unchanged_path() loads.
-void refresh_path_guards(Context& context, const PathDirectories& directories);
+void refresh_path_guards(Context& context, const PathDirectories& directories,
+                         PartitionIndex partition);
+// The same for invalidate_path_guards().
+void refresh_all_path_guards(Context& context, const Inode& directory);
 // The next two must follow the attempt's table lookups, which load a bucket's version themselves.
-Result<void> require_unchanged_path(Context& context, const PathDirectories& directories);
-Result<void> invalidate_path_guards(Context& context, InodeNumber directory);
+// `partition` is that of the commit. Any copy's guard protects a distributed directory.
+Result<void> require_unchanged_path(Context& context, const PathDirectories& directories,
+                                    PartitionIndex partition);
+// Writes the guards of this copy alone. A distributed directory needs kInvalidating instead.
+Result<void> invalidate_path_guards(Context& context, const Inode& directory);
 
 }  // namespace poolfs

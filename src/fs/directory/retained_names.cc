@@ -87,8 +87,9 @@ Result<bool> is_inserted_after_snapshots(Context& context, const Name& name) {
 
 }  // namespace
 
-Result<Word> load_unvalidated_retention_request(ReconnectingConnection& connection) {
-  const PoolOffset address = RetentionRequest::get_address(connection.get_layout());
+Result<Word> load_unvalidated_retention_request(ReconnectingConnection& connection,
+                                                PartitionIndex partition) {
+  const PoolOffset address = RetentionRequest::get_address(connection.get_layout(), partition);
   if (connection.is_remote())
     return connection.get_pool_context().metadata_cache->words.find(address).value_or(Word{});
   Word word;
@@ -97,25 +98,40 @@ Result<Word> load_unvalidated_retention_request(ReconnectingConnection& connecti
   return load_word(connection, address);
 }
 
-Result<PoolOperation> make_retention_request(Context& context, InodeNumber directory,
-                                             nanoseconds retention_time) {
-  const PoolOffset address = RetentionRequest::get_address(context.layout);
-  const Word word = TRY(load_word(context.worker.connection, address));
-  auto request = RetentionRequest::decode(word.value);
+Result<std::vector<PoolOperation>> make_retention_requests(Context& context, const Inode& directory,
+                                                           nanoseconds retention_time) {
+  PartitionSet partitions = directory.is_distributed()
+                                ? context.layout.get_partitions()
+                                : PartitionSet::make(directory.get_partition());
+  // The hosts look for copies to free while partition 0 has a request.
+  partitions.insert(PartitionIndex{0});
+  std::vector<Word> words(partitions.size());
+  std::vector<PoolOperation> batch;
+  for (const PartitionIndex partition : partitions) {
+    batch.push_back(PoolOperation::make_load(
+        RetentionRequest::get_address(context.layout, partition), {&words[batch.size()], 1}));
+  }
+  TRY(load_batch(context.worker.connection, batch));
   const Timestamp now = context.get_time();
-  if (has_retention_expired(request.deadline, now)) request = {};
-  request.deadline =
-      std::max(request.deadline,
-               now + std::clamp(retention_time, kMinRetentionTime, kMaxRetentionTime).count());
-  request.directory_mask |= RetentionRequest::compute_mask(directory);
-  const TransactionId transaction_id =
-      make_transaction_id(kNoWorker, context.volume.get_environment().generate_random());
-  return PoolOperation::make_cas(address, word,
-                                 make_word(request.encode(), transaction_id, WordState::kClean));
+  for (size_t index = 0; index < batch.size(); ++index) {
+    auto request = RetentionRequest::decode(words[index].value);
+    if (has_retention_expired(request.deadline, now)) request = {};
+    request.deadline =
+        std::max(request.deadline,
+                 now + std::clamp(retention_time, kMinRetentionTime, kMaxRetentionTime).count());
+    request.directory_mask |= RetentionRequest::compute_mask(directory.record.number);
+    const TransactionId transaction_id =
+        make_transaction_id(kNoWorker, context.volume.get_environment().generate_random());
+    batch[index] =
+        PoolOperation::make_cas(batch[index].offset, words[index],
+                                make_word(request.encode(), transaction_id, WordState::kClean));
+  }
+  return batch;
 }
 
 Result<void> retain_name(Context& context, const Name& name, ShardVersion remove_version) {
-  const Word request_word = TRY(load_unvalidated_retention_request(context.worker.connection));
+  const Word request_word =
+      TRY(load_unvalidated_retention_request(context.worker.connection, name.partition));
   const auto request = RetentionRequest::decode(request_word.value);
   if (request_word.value == 0 || has_retention_expired(request.deadline, context.get_time())) {
     return {};

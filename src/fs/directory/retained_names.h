@@ -19,11 +19,12 @@ struct RemovedName {
 };
 
 // Returns the request word without a round trip: on a remote host, as of its previous operation.
-Result<Word> load_unvalidated_retention_request(ReconnectingConnection& connection);
-// Returns the CAS that requests retention. The batch that loads the snapshot version must begin
-// with it.
-Result<PoolOperation> make_retention_request(Context& context, InodeNumber directory,
-                                             std::chrono::nanoseconds retention_time);
+Result<Word> load_unvalidated_retention_request(ReconnectingConnection& connection,
+                                                PartitionIndex partition = {});
+// Returns the CASes that request retention in the partitions of `directory`. The batch that loads
+// the snapshot version must begin with them, or follow them.
+Result<std::vector<PoolOperation>> make_retention_requests(Context& context, const Inode& directory,
+                                                           std::chrono::nanoseconds retention_time);
 // Within the transaction that removes the record of `name`: copies it if a listing may need it.
 Result<void> retain_name(Context& context, const Name& name, ShardVersion remove_version);
 

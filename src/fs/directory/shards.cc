@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "format/checksums.h"
+#include "fs/directory/barrier.h"
 #include "fs/directory/path_guards.h"
 #include "fs/inode/attached_image.h"
+#include "fs/inode/directory_copies.h"
 #include "fs/inode/last_use.h"
 
 namespace poolfs {
@@ -120,21 +122,55 @@ Result<std::pair<uint32_t, uint32_t>> choose_shard(Context& context, const Inode
   return std::pair(static_cast<uint32_t>(shards.size()), own_line);
 }
 
-// Returns the shard table of `directory`, and calls Transaction::refresh() for each shard's line.
-Result<std::span<const ShardTableEntry>> refresh_shards(Context& context, const Inode& directory) {
-  const auto shards = TRY(load_shards(context, directory));
-  for (const ShardTableEntry& shard : shards) {
-    context.txn.refresh(get_shard_word(context.layout, shard.line, kShardVersionWord),
-                        kWordsPerLine);
-  }
-  return shards;
-}
-
 Result<void> add_to_shard_word(Context& context, const DirectoryShard& shard, ShardWord word,
                                uint64_t addend) {
   if (addend == 0) return {};
   const PoolOffset address = get_shard_word(context.layout, shard.line, word);
   return context.txn.store(address, TRY(context.txn.load(address)) + addend);
+}
+
+// What the names of a directory add to the attributes in its record and its line.
+struct EntryTotals {
+  uint64_t subdirectory_count = 0;
+  std::optional<Timestamp> latest_time;
+
+  // The shard times stay out of the read set: each change of an entry writes one, so validating
+  // them could starve in a busy directory. Only their maximum is used, which needs no common
+  // instant.
+  void add_shard_time(uint64_t value) {
+    const auto time = static_cast<Timestamp>(value);
+    if (time != 0) latest_time = std::max(latest_time.value_or(time), time);
+  }
+};
+
+Result<EntryTotals> load_local_totals(Context& context, std::span<const ShardTableEntry> shards) {
+  EntryTotals totals;
+  for (const ShardTableEntry& shard : shards) {
+    const uint64_t root =
+        TRY(context.txn.load(get_shard_word(context.layout, shard.line, kShardRootWord)));
+    totals.subdirectory_count += ShardRoot::decode(root).subdirectory_count;
+    totals.add_shard_time(TRY(
+        context.txn.load_unvalidated(get_shard_word(context.layout, shard.line, kShardTimeWord))));
+  }
+  return totals;
+}
+
+// A root word also changes when its shard gains its first name or loses its last. Validating those
+// of all copies takes a further round trip, and could starve. So each copy has a word of its own
+// for the subdirectories.
+Result<EntryTotals> load_distributed_totals(Context& context, const Inode& directory) {
+  EntryTotals totals;
+  const auto copies = TRY(load_copies(context, directory));
+  for (const Inode& copy : copies)
+    context.txn.prefetch(TRY(locate_subdirectory_count(context.layout, copy)));
+  TRY(fetch_shard_tables(context, copies));
+  for (const Inode& copy : copies) {
+    totals.subdirectory_count +=
+        TRY(context.txn.load(TRY(locate_subdirectory_count(context.layout, copy))));
+  }
+  for (const ShardWords& shard : TRY(load_shard_lines(context, copies)))
+    totals.add_shard_time(shard[kShardTimeWord].value);
+  return totals;
 }
 
 }  // namespace
@@ -147,6 +183,43 @@ Result<std::span<const ShardTableEntry>> load_shards(Context& context, const Ino
   const auto bytes = TRY(context.txn.copy_record(address, RecordReference(value)));
   TRY(verify_referenced_record(context.layout, value, bytes));
   return decode_shard_table(context.layout, bytes);
+}
+
+Result<std::span<const ShardTableEntry>> refresh_shards(Context& context, const Inode& directory) {
+  const auto shards = TRY(load_shards(context, directory));
+  for (const ShardTableEntry& shard : shards) {
+    context.txn.refresh(get_shard_word(context.layout, shard.line, kShardVersionWord),
+                        kWordsPerLine);
+  }
+  return shards;
+}
+
+Result<void> fetch_shard_tables(Context& context, std::span<const Inode> directories) {
+  if (directories.size() < 2) return {};
+  for (const Inode& directory : directories)
+    context.txn.prefetch(get_inode_word(context.layout, directory, kShardTableWord));
+  std::pmr::vector<Transaction::GuardedRecord> tables(context.txn.get_arena());
+  for (const Inode& directory : directories) {
+    const PoolOffset address = get_inode_word(context.layout, directory, kShardTableWord);
+    if (const uint64_t value = TRY(context.txn.load(address)))
+      tables.push_back({address, RecordReference(value)});
+  }
+  return context.txn.fetch_records(tables);
+}
+
+Result<std::vector<ShardWords>> load_shard_lines(Context& context, std::span<const Inode> copies) {
+  std::vector<PoolOffset> addresses;
+  for (const Inode& copy : copies) {
+    for (const ShardTableEntry& shard : TRY(load_shards(context, copy)))
+      addresses.push_back(get_shard_word(context.layout, shard.line, kShardVersionWord));
+  }
+  std::vector<ShardWords> lines(addresses.size());
+  std::vector<PoolOperation> loads;
+  for (size_t index = 0; index < lines.size(); ++index)
+    loads.push_back(PoolOperation::make_load(addresses[index], lines[index]));
+  TRY(load_batch(context.worker.connection, loads));
+  context.txn.require_validation();
+  return lines;
 }
 
 Result<void> store_shards(Context& context, const Inode& directory,
@@ -175,28 +248,44 @@ Result<void> prefetch_usable_shards(Context& context, const Inode& directory) {
   return {};
 }
 
-Result<DirectoryShard> enter_shard(Context& context, Inode& directory) {
+Result<DirectoryShard> enter_shard(Context& context, Inode& directory, PartitionIndex partition) {
   Transaction& txn = context.txn;
   if (!directory.is_in_overlay()) TRY(store_inode(context, directory));
+  if (partition != directory.get_partition()) [[unlikely]] {
+    Inode copy = TRY(load_inode_in_partition(context, directory.record.number, partition));
+    return enter_shard(context, copy, partition);
+  }
   const auto [index, line] = TRY(choose_shard(context, directory));
   const PoolOffset version_word = get_shard_word(context.layout, line, kShardVersionWord);
   if (txn.get_connection().is_remote()) txn.prefetch(version_word, kWordsPerLine);
-  const DirectoryShard shard{
+  DirectoryShard shard{
       line, ShardVersion::make(index, TRY(decode_shard_version(TRY(txn.load(version_word)))) + 1)};
+  if (directory.is_distributed())
+    shard.subdirectory_count_word = TRY(locate_subdirectory_count(context.layout, directory));
   const PoolOffset time_word = get_shard_word(context.layout, shard.line, kShardTimeWord);
   context.observe_change_time(static_cast<Timestamp>(TRY(txn.load(time_word))));
   TRY(txn.store(time_word, context.get_time()));
   // A remote host has loaded the table anyway, and saves the check of a single shard.
-  if (!txn.get_connection().is_remote() || TRY(load_shards(context, directory)).size() > 1) {
+  if (!txn.get_connection().is_remote() || directory.is_distributed() ||
+      TRY(load_shards(context, directory)).size() > 1) {
     context.effects.shard_times[context.effects.shard_times[0].time == 0 ? 0 : 1] = {
         directory.record.number, line, context.get_time()};
   }
   return shard;
 }
 
+Result<DirectoryShard> enter_shard_keeping_times(Context& context, Inode& copy) {
+  const DirectoryShard shard = TRY(enter_shard(context, copy, copy.get_partition()));
+  const PoolOffset time_word = get_shard_word(context.layout, shard.line, kShardTimeWord);
+  TRY(context.txn.store(time_word, TRY(context.txn.load_original(time_word)).value));
+  context.effects.shard_times = {};
+  return shard;
+}
+
 Result<void> renew_hidden_time(Context& context, const ShardTime& shard_time) {
   Transaction& txn = context.txn;
-  const Inode directory = TRY(load_inode(context, shard_time.directory));
+  const Inode directory = TRY(load_inode(
+      context, shard_time.directory, context.layout.get_partition(Heap::kLine, shard_time.line)));
   const auto shards = TRY(refresh_shards(context, directory));
   if (std::ranges::count(shards, shard_time.line, &ShardTableEntry::line) == 0) return {};
   const PoolOffset time_word = get_shard_word(context.layout, shard_time.line, kShardTimeWord);
@@ -207,7 +296,8 @@ Result<void> renew_hidden_time(Context& context, const ShardTime& shard_time) {
     const PoolOffset address = get_shard_word(context.layout, shard.line, kShardTimeWord);
     latest_time = std::max(latest_time, static_cast<Timestamp>(TRY(txn.load_unvalidated(address))));
   }
-  if (latest_time == shard_time.time) return {};
+  // Loading the shards of all copies would multiply the requests of an overloaded pool.
+  if (latest_time == shard_time.time && !directory.is_distributed()) return {};
   context.observe_change_time(latest_time);
   return txn.store(time_word, context.get_time());
 }
@@ -217,7 +307,10 @@ Result<void> add_to_counts(Context& context, const DirectoryShard& shard, int en
   Transaction& txn = context.txn;
   TRY(add_to_shard_word(context, shard, kShardEntryCountWord,
                         ShardCounts{entry_count, 0}.encode()));
-  if (subdirectory_count != 0) {
+  if (subdirectory_count != 0 && shard.subdirectory_count_word) {
+    const PoolOffset address = *shard.subdirectory_count_word;
+    TRY(txn.store(address, TRY(txn.load(address)) + subdirectory_count));
+  } else if (subdirectory_count != 0) {
     const PoolOffset address = get_shard_word(context.layout, shard.line, kShardRootWord);
     auto root = ShardRoot::decode(TRY(txn.load(address)));
     root.subdirectory_count += subdirectory_count;
@@ -243,33 +336,48 @@ Result<void> require_unchanged_permissions(Context& context, const Inode& direct
   return context.txn.add_to_write_set(get_shard_word(context.layout, line, kShardTimeWord));
 }
 
+Result<void> add_shards_to_write_set(Context& context, const Inode& directory) {
+  for (const ShardTableEntry& shard : TRY(load_shards(context, directory))) {
+    TRY(context.txn.add_to_write_set(get_shard_word(context.layout, shard.line, kShardTimeWord)));
+  }
+  return context.txn.add_to_write_set(get_inode_word(context.layout, directory, kShardTableWord));
+}
+
 Result<void> require_removable_directory(Context& context, const Inode& directory) {
   if (directory.record.has_flag(kPinned)) return make_error(EBUSY);
-  Transaction& txn = context.txn;
-  const auto shards = TRY(refresh_shards(context, directory));
-  uint64_t entry_count = TRY(read_base_directory(context, directory)).entry_count;
-  for (const ShardTableEntry& shard : shards) {
-    entry_count += TRY(txn.load(get_shard_word(context.layout, shard.line, kShardEntryCountWord)));
+  const uint32_t base_entry_count = TRY(read_base_directory(context, directory)).entry_count;
+  const auto copies = TRY(load_copies(context, directory));
+  TRY(fetch_shard_tables(context, copies));
+  uint64_t counts = base_entry_count;
+  for (const Inode& copy : copies) {
+    for (const ShardTableEntry& shard : TRY(refresh_shards(context, copy))) {
+      counts +=
+          TRY(context.txn.load(get_shard_word(context.layout, shard.line, kShardEntryCountWord)));
+    }
+    // Without whiteouts, one copy with an entry decides, and the other copies may stay busy.
+    if (base_entry_count == 0 && ShardCounts::decode(counts).entry_count != 0) break;
   }
-  if (ShardCounts::decode(entry_count).entry_count != 0) return make_error(ENOTEMPTY);
-  for (const ShardTableEntry& shard : shards) {
-    TRY(txn.add_to_write_set(get_shard_word(context.layout, shard.line, kShardTimeWord)));
-  }
+  if (ShardCounts::decode(counts).entry_count != 0) return make_error(ENOTEMPTY);
   // A base directory that is not in the overlay has no shard table word. Removing it and creating
   // its first entry both insert its inode record, so both write the same bucket version, and only
   // one commits (R5).
   if (!directory.is_in_overlay()) return {};
-  return txn.add_to_write_set(get_inode_word(context.layout, directory, kShardTableWord));
+  for (const Inode& copy : copies) TRY(add_shards_to_write_set(context, copy));
+  return {};
+}
+
+Result<void> invalidate_shards(Context& context, const Inode& directory) {
+  for (const ShardTableEntry& shard : TRY(refresh_shards(context, directory))) {
+    if (directory.record.has_flag(kClearsShardTimes))
+      TRY(context.txn.store(get_shard_word(context.layout, shard.line, kShardTimeWord), 0));
+  }
+  TRY(add_shards_to_write_set(context, directory));
+  return invalidate_path_guards(context, directory);
 }
 
 Result<void> finish_invalidating(Context& context, Inode& directory) {
-  for (const ShardTableEntry& shard : TRY(refresh_shards(context, directory))) {
-    const PoolOffset address = get_shard_word(context.layout, shard.line, kShardTimeWord);
-    TRY(directory.record.has_flag(kClearsShardTimes) ? context.txn.store(address, 0)
-                                                     : context.txn.add_to_write_set(address));
-  }
-  TRY(context.txn.add_to_write_set(get_inode_word(context.layout, directory, kShardTableWord)));
-  TRY(invalidate_path_guards(context, directory.record.number));
+  if (directory.is_distributed()) return advance_barrier(context, directory);
+  TRY(invalidate_shards(context, directory));
   directory.record.set_flag(kInvalidating, false);
   directory.record.set_flag(kClearsShardTimes, false);
   return store_inode(context, directory);
@@ -286,7 +394,7 @@ Result<void> complete_invalidation(Volume& volume, InodeNumber directory) {
 }
 
 Result<void> refresh_attributes(Context& context, const Inode& inode) {
-  if (inode.is_directory()) TRY(refresh_shards(context, inode));
+  if (inode.is_directory() && !inode.is_distributed()) TRY(refresh_shards(context, inode));
   refresh_times(context, inode);
   return {};
 }
@@ -294,7 +402,7 @@ Result<void> refresh_attributes(Context& context, const Inode& inode) {
 Result<Attributes> load_attributes(Context& context, const Inode& inode) {
   refresh_times(context, inode);
   std::span<const ShardTableEntry> shards;
-  if (inode.is_directory()) {
+  if (inode.is_directory() && !inode.is_distributed()) {
     shards = TRY(refresh_shards(context, inode));
     // If loading the shard table took a batch, that has consumed the first refresh. Repeat it, so
     // that the times arrive in the same batch as the shards.
@@ -308,21 +416,13 @@ Result<Attributes> load_attributes(Context& context, const Inode& inode) {
   TRY(load_use_attributes(context, inode, attributes));
   if (!inode.is_directory()) return attributes;
 
-  uint64_t link_count = TRY(read_base_directory(context, inode)).attributes.link_count;
-  std::optional<Timestamp> latest_time;
-  for (const ShardTableEntry& shard : shards) {
-    const uint64_t root =
-        TRY(context.txn.load(get_shard_word(context.layout, shard.line, kShardRootWord)));
-    link_count += ShardRoot::decode(root).subdirectory_count;
-    // The shard times stay out of the read set: each change of an entry writes one, so validating
-    // them could starve in a busy directory. Only their maximum is used, which needs no common
-    // instant.
-    const auto time = static_cast<Timestamp>(TRY(
-        context.txn.load_unvalidated(get_shard_word(context.layout, shard.line, kShardTimeWord))));
-    if (time != 0) latest_time = std::max(latest_time.value_or(time), time);
-  }
+  const uint64_t base_link_count = TRY(read_base_directory(context, inode)).attributes.link_count;
+  const auto [subdirectory_count, latest_time] =
+      TRY(inode.is_distributed() ? load_distributed_totals(context, inode)
+                                 : load_local_totals(context, shards));
   if (!inode.record.is_orphan()) {
-    attributes.link_count = extract_bits(link_count, 0, ShardRoot::kSubdirectoryBits);
+    attributes.link_count =
+        extract_bits(base_link_count + subdirectory_count, 0, ShardRoot::kSubdirectoryBits);
   }
   if (latest_time && !inode.record.has_flag(kClearsShardTimes)) {
     context.observe_change_time(*latest_time);

@@ -2,6 +2,7 @@
 
 #include "common/units.h"
 #include "fs/directory/path_guards.h"
+#include "fs/directory/shards.h"
 #include "fs/eviction/evictor.h"
 #include "fs/eviction/tree_usage.h"
 #include "fs/inode/file_usage.h"
@@ -73,8 +74,12 @@ Result<void> update_tree_records(Volume& volume, const Caller& caller, InodeNumb
     }
     TRY(store_tree_record(context, *record));
     // R2: each eviction writes a path guard of the root.
-    return invalidate_path_guards(context, directory);
+    Inode root = TRY(load_directory(context, directory));
+    if (!root.is_distributed()) return invalidate_path_guards(context, root);
+    root.record.set_flag(kInvalidating);
+    return store_inode(context, root);
   }));
+  TRY(complete_invalidation(volume, directory));
   volume.get_tree_counters().mark_changed();
   return {};
 }

@@ -4,6 +4,7 @@
 
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/directory/names.h"
+#include "fs/directory/placement.h"
 #include "fs/eviction/eviction_mark.h"
 #include "fs/reclaim/reclaim.h"
 #include "fs/usage/tree_records.h"
@@ -22,12 +23,22 @@ constexpr uint32_t kMaxFullGroupConflicts = 2;
 using Group = std::span<const EvictionCandidate* const>;
 using EvictionMarks = std::map<InodeNumber, uint32_t>;
 
+// A directory, and the partition of some of its names.
+using DirectoryKey = std::pair<InodeNumber, PartitionIndex>;
+
 struct GroupResult {
   TreeUsage usage;
   TreeUsage tree_change;  // Lacks the files that keep another name in the tree.
   uint64_t age_milliseconds = 0;
   std::vector<SlotIndex> orphans;
 };
+
+PartitionIndex get_name_partition(const Layout& layout, const EvictionCandidate& candidate) {
+  // The walk may have read a torn name.
+  return layout.get_partition(
+      Heap::kPage,
+      std::min<uint64_t>(candidate.listing_page, layout.get_unit_count(Heap::kPage) - 1));
+}
 
 // Sends the refreshes, and looks up `keys`. It reads nothing into the read set, so it meets no
 // conflict.
@@ -77,14 +88,16 @@ Result<void> fetch_group_hints(Transaction& txn, Group group) {
   const WorkerIndex worker =
       txn.get_worker_area(layout.get_partition(Heap::kPage, group.front()->listing_page));
   std::vector<EntryKey> keys;
-  std::set<InodeNumber> directories;
+  std::set<DirectoryKey> directories;
   std::set<uint32_t> pages;
   for (const EvictionCandidate* candidate : group) {
-    keys.push_back({RecordKind::kName, candidate->directory, candidate->name});
-    directories.insert({candidate->directory, candidate->parent});
+    const PartitionIndex partition = get_name_partition(layout, *candidate);
+    keys.push_back({RecordKind::kName, candidate->directory, candidate->name, partition});
+    directories.insert({{candidate->directory, partition}, {candidate->parent, partition}});
     pages.insert(candidate->listing_page);
   }
-  for (const InodeNumber directory : directories) keys.push_back({RecordKind::kInode, directory});
+  for (const auto& [directory, partition] : directories)
+    keys.push_back({RecordKind::kInode, directory, {}, partition});
   TRY(fetch_hints(txn, keys, [&] {
     for (const auto* candidate : group) prefetch_reclaim_bit(txn, candidate->inode_slot);
     txn.prefetch(layout.get_removal_log_word(worker));
@@ -109,9 +122,9 @@ Result<void> fetch_group_hints(Transaction& txn, Group group) {
 }
 
 // Returns nothing for a directory that is gone, or whose attributes must not be used yet.
-Result<std::optional<Inode>> load_tree_directory(Context& context, InodeNumber number,
+Result<std::optional<Inode>> load_tree_directory(Context& context, DirectoryKey key,
                                                  uint16_t tree) {
-  auto directory = load_unrecovered_inode(context, number);
+  auto directory = load_unrecovered_inode(context, key.first, key.second);
   if (!directory && directory.error().code == ESTALE) return std::nullopt;
   const Inode inode = TRY(std::move(directory));
   const bool is_usable = inode.is_directory() && inode.record.cache_tree == tree &&
@@ -179,18 +192,18 @@ class GroupRemoval {
   Result<GroupResult> remove_group(Group group) {
     if (!TRY(has_same_budget(context_, tree_))) return result_;
     for (const EvictionCandidate* candidate : group) {
-      if (directories_.contains(candidate->directory)) continue;
-      if (const auto inode =
-              TRY(load_tree_directory(context_, candidate->directory, tree_.index))) {
-        directories_[candidate->directory].inode = *inode;
+      if (directories_.contains(get_key(*candidate))) continue;
+      if (const auto inode = TRY(load_tree_directory(context_, get_key(*candidate), tree_.index))) {
+        directories_[get_key(*candidate)].inode = *inode;
       }
     }
     if (context_.volume.is_remote()) TRY(prefetch_shards());
     for (const EvictionCandidate* candidate : group) {
-      const auto directory = directories_.find(candidate->directory);
+      const auto directory = directories_.find(get_key(*candidate));
       if (directory != directories_.end()) TRY(remove_candidate(*candidate, directory->second));
     }
-    if (result_.usage.file_count > 0) TRY(require_unchanged_path(context_, path_));
+    if (result_.usage.file_count > 0)
+      TRY(require_unchanged_path(context_, path_, get_key(*group.front()).second));
     for (const auto& [tree, change] : context_.effects.usage_changes.get_changes()) {
       if (tree == tree_.index) result_.tree_change = result_.tree_change + change;
     }
@@ -206,20 +219,16 @@ class GroupRemoval {
     std::optional<DirectoryShard> shard;
   };
 
+  DirectoryKey get_key(const EvictionCandidate& candidate) const {
+    return {candidate.directory, get_name_partition(context_.layout, candidate)};
+  }
+
   // Without this, enter_shard() would take two round trips for each directory.
   Result<void> prefetch_shards() {
-    Transaction& txn = context_.txn;
-    std::vector<Transaction::GuardedRecord> tables;
-    for (const auto& [number, directory] : directories_) {
-      const PoolOffset address = get_inode_word(context_.layout, directory.inode, kShardTableWord);
-      if (const uint64_t value = TRY(txn.load(address))) {
-        tables.push_back({address, RecordReference(value)});
-      }
-    }
-    TRY(txn.fetch_records(tables));
-    for (const auto& [number, directory] : directories_) {
-      TRY(prefetch_usable_shards(context_, directory.inode));
-    }
+    std::vector<Inode> inodes;
+    for (const auto& [key, directory] : directories_) inodes.push_back(directory.inode);
+    TRY(fetch_shard_tables(context_, inodes));
+    for (const Inode& inode : inodes) TRY(prefetch_usable_shards(context_, inode));
     return {};
   }
 
@@ -230,6 +239,8 @@ class GroupRemoval {
     // The walk may have read a torn name.
     if (!name && name.error().code == EINVAL) return {};
     if (TRY(Result<Name>(name)).inode != candidate.inode) return {};
+    // The name has moved since the walk, so `directory` has the shard of another partition.
+    if (name->partition != get_key(candidate).second) return {};
     Inode inode = TRY(load_named_inode(context_, *name));
     if (inode.record.get_eviction_mark() != marks_.at(candidate.inode)) return {};
     const auto get_word = [&](InodeWord word) {
@@ -242,7 +253,8 @@ class GroupRemoval {
     }
     // R2: every use writes the change time word, so a use after the comparison above conflicts.
     TRY(context_.txn.add_to_write_set(get_word(kChangeTimeWord)));
-    if (!directory.shard) directory.shard = TRY(enter_shard(context_, directory.inode));
+    if (!directory.shard)
+      directory.shard = TRY(enter_shard(context_, directory.inode, name->partition));
     result_.usage = result_.usage + inode.stored_usage.get_tree_usage();
     result_.age_milliseconds += compute_age(candidate.last_use_time).count();
     TRY(drop_link(context_, *name, inode));
@@ -259,7 +271,7 @@ class GroupRemoval {
   Context& context_;
   const CacheTreeRecord& tree_;
   const EvictionMarks& marks_;
-  std::map<InodeNumber, Directory> directories_;
+  std::map<DirectoryKey, Directory> directories_;
   std::set<InodeNumber> visited_inodes_;
   PathDirectories path_{{tree_.root}};  // A change of the budget writes the guards of the root.
   GroupResult result_;

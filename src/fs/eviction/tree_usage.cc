@@ -1,6 +1,7 @@
 #include "fs/eviction/tree_usage.h"
 
 #include "fs/directory/names.h"
+#include "fs/directory/placement.h"
 #include "fs/inode/file_usage.h"
 #include "fs/inode/table_scan.h"
 #include "fs/usage/tree_records.h"
@@ -29,7 +30,7 @@ Result<bool> check_unchanged(Context& context, const Inode& inode, ChangeTimes& 
 
 Result<void> repair_file(Context& context, uint16_t tree, ChangeTimes& change_times,
                          const CountedFile& file) {
-  const auto directory = load_directory(context, file.directory);
+  const auto directory = load_parent(context, file.directory, file.name);
   const auto name =
       directory.and_then([&](const Inode& inode) { return find_name(context, inode, file.name); });
   // The directory may be gone, and the walk may have read a torn name.
@@ -60,7 +61,7 @@ Result<void> repair_group(Context& context, uint16_t tree, ChangeTimes& change_t
   if (context.volume.is_remote()) {
     std::vector<EntryKey> keys;
     for (const CountedFile& file : group)
-      keys.push_back({RecordKind::kName, file.directory, file.name});
+      keys.push_back({RecordKind::kName, file.directory, file.name, file.name_partition});
     TRY(fetch_entries(context.txn, keys));
   }
   for (const CountedFile& file : group) TRY(repair_file(context, tree, change_times, file));

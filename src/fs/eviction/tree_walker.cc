@@ -79,20 +79,18 @@ Result<std::vector<std::span<const Word>>> load_page_slots(ReconnectingConnectio
 struct LocatedInode {
   InodeRecord record;  // Zeroed if there is none.
   SlotIndex slot{};
+  uint32_t count_line = 0;  // Of a copy of a distributed directory.
 };
 
 Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
-                                              std::span<const InodeNumber> numbers) {
+                                              std::span<const EntryKey> all_keys) {
   std::vector<LocatedInode> inodes;
-  for (size_t batch_size = kLookupsPerBatch; inodes.size() < numbers.size();) {
-    std::vector<EntryKey> keys;
-    for (const InodeNumber number : numbers.subspan(inodes.size())) {
-      keys.push_back({RecordKind::kInode, number});
-      if (keys.size() == batch_size) break;
-    }
+  for (size_t batch_size = kLookupsPerBatch; inodes.size() < all_keys.size();) {
+    auto keys =
+        all_keys.subspan(inodes.size(), std::min(all_keys.size() - inodes.size(), batch_size));
     const size_t found_count = inodes.size();
     const auto result = run_transaction(txn, [&]() -> Result<void> {
-      if (txn.get_conflict_count() > 0) keys.resize(divide_up(keys.size(), 2));
+      if (txn.get_conflict_count() > 0) keys = keys.first(divide_up(keys.size(), 2));
       if (txn.get_connection().is_remote()) TRY(fetch_entries(txn, keys));
       inodes.resize(found_count);
       for (const EntryKey& key : keys) {
@@ -100,7 +98,10 @@ Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
         LocatedInode& inode = inodes.emplace_back();
         if (!entry.is_present) continue;
         if (const auto decoded = decode_inode(txn.get_layout(), entry.record)) {
-          inode = {decoded->record, entry.slot};
+          inode = {decoded->record, entry.slot,
+                   decoded->record.is_distributed()
+                       ? TRY(decode_directory_copy(entry.record)).header.count_line
+                       : 0};
         }
       }
       return {};
@@ -113,10 +114,35 @@ Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
   return inodes;
 }
 
+Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
+                                              std::span<const InodeNumber> numbers) {
+  std::vector<EntryKey> keys;
+  for (const InodeNumber number : numbers) keys.push_back({RecordKind::kInode, number});
+  return find_inodes(txn, keys);
+}
+
+// A local directory is its own only copy.
+Result<std::vector<LocatedInode>> find_copies(Transaction& txn, const InodeRecord& directory) {
+  if (!directory.is_distributed()) return std::vector{LocatedInode{directory}};
+  std::vector<EntryKey> keys;
+  for (const PartitionIndex partition : txn.get_layout().get_partitions())
+    keys.push_back({RecordKind::kInode, directory.number, {}, partition});
+  std::vector<LocatedInode> copies = TRY(find_inodes(txn, keys));
+  std::erase_if(copies, [](const LocatedInode& copy) { return !copy.record.is_distributed(); });
+  return copies;
+}
+
+PartitionIndex get_name_partition(const Layout& layout, const DecodedName& name) {
+  const uint64_t page = name.record.listing_page;
+  // The name may be torn.
+  return layout.get_partition(Heap::kPage, std::min(page, layout.get_unit_count(Heap::kPage) - 1));
+}
+
 // Returns the inode that `name` refers to now.
 Result<LocatedInode> find_current_inode(Transaction& txn, const DecodedName& name) {
   auto result = run_transaction(txn, [&]() -> Result<LocatedInode> {
-    TableEntry entry = TRY(find_entry(txn, {RecordKind::kName, name.record.parent, name.name}));
+    TableEntry entry = TRY(find_entry(txn, {RecordKind::kName, name.record.parent, name.name,
+                                            get_name_partition(txn.get_layout(), name)}));
     if (!entry.is_present) return LocatedInode{};
     const InodeNumber number = TRY(decode_name(entry.record)).record.inode;
     entry = TRY(find_entry(txn, {RecordKind::kInode, number}));
@@ -126,13 +152,16 @@ Result<LocatedInode> find_current_inode(Transaction& txn, const DecodedName& nam
   return is_corruption(result) ? LocatedInode{} : result;
 }
 
-bool has_many_subdirectories(std::span<const std::span<const Word>> shards) {
+// `count_word` is null for a local directory, whose shards count its subdirectories.
+bool has_many_subdirectories(std::span<const std::span<const Word>> shards,
+                             const Word* count_word) {
   uint64_t counts = 0;
   uint64_t subdirectory_count = 0;
   for (const auto& shard : shards) {
     counts += shard.front().value;
     subdirectory_count += ShardRoot::decode(shard.back().value).subdirectory_count;
   }
+  if (count_word != nullptr) subdirectory_count = count_word->value;
   subdirectory_count = extract_bits(subdirectory_count, 0, ShardRoot::kSubdirectoryBits);
   return subdirectory_count > 0 &&
          std::cmp_greater_equal(subdirectory_count * kMaxNamesPerSubdirectory,
@@ -203,20 +232,31 @@ Result<void> TreeWalker::add_base_subdirectories(Worker& worker, const Directory
 Result<void> TreeWalker::expand_directories(Worker& worker, size_t count) {
   const Layout& layout = volume_->get_layout();
   ReadBatch batch;
-  std::vector<std::pair<DirectoryPointer, const Word*>> words;
+  struct Copy {
+    DirectoryPointer directory;
+    const Word* count_word;
+  };
+  std::vector<std::pair<Copy, const Word*>> words;
   for (const auto& directory : take_random_nodes(worker.connection, directories_, count)) {
     const InodeRecord& record = directory->record;
     if (is_base_inode(record.number)) TRY(add_base_subdirectories(worker, *directory));
-    const PoolOffset line = layout.get_unit(Heap::kLine, record.line);
-    words.emplace_back(directory, batch.add_words(get_word_address(line, kShardTableWord)).data());
+    for (const LocatedInode& copy : TRY(find_copies(worker.txn, record))) {
+      const Word* count_word =
+          record.is_distributed()
+              ? batch.add_words(layout.get_unit(Heap::kLine, copy.count_line)).data()
+              : nullptr;
+      const PoolOffset line = layout.get_unit(Heap::kLine, copy.record.line);
+      words.emplace_back(Copy{directory, count_word},
+                         batch.add_words(get_word_address(line, kShardTableWord)).data());
+    }
   }
   TRY(batch.execute_batch(worker.connection));
 
-  std::vector<std::pair<DirectoryPointer, std::span<const std::byte>>> tables;
-  for (const auto& [directory, word] : std::exchange(words, {})) {
+  std::vector<std::pair<Copy, std::span<const std::byte>>> tables;
+  for (const auto& [copy, word] : std::exchange(words, {})) {
     const RecordReference reference(word->value);
     if (const auto offset = reference.locate(layout); offset && word->value != 0) {
-      tables.emplace_back(directory, batch.add_bytes(*offset, reference.get_size()));
+      tables.emplace_back(copy, batch.add_bytes(*offset, reference.get_size()));
     }
   }
   TRY(batch.execute_batch(worker.connection));
@@ -232,10 +272,12 @@ Result<void> TreeWalker::expand_directories(Worker& worker, size_t count) {
   }
   TRY(batch.execute_batch(worker.connection));
   for (size_t index = 0; index < tables.size(); ++index) {
-    PageQueue& queue = has_many_subdirectories(shards[index]) ? directory_pages_ : file_pages_;
+    const auto& [directory, count_word] = tables[index].first;
+    PageQueue& queue =
+        has_many_subdirectories(shards[index], count_word) ? directory_pages_ : file_pages_;
     for (const auto& shard : shards[index]) {
       const auto root = ShardRoot::decode(shard.back().value);
-      add_page(worker.connection, queue, {tables[index].first, root.page, root.height},
+      add_page(worker.connection, queue, {directory, root.page, root.height},
                /*keeps_key=*/false);
     }
   }
@@ -366,7 +408,8 @@ Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> childre
       sample.usage = sample.usage + usage;
     }
     if (is_depth_first_ && (record.link_count > 1 || record.cache_tree != tree_.index)) {
-      const CountedFile file{record, directory.record.number, std::string(child.name.name)};
+      const CountedFile file{record, directory.record.number, std::string(child.name.name),
+                             get_name_partition(volume_->get_layout(), child.name)};
       ++(record.link_count > 1 ? linked_files_.try_emplace(record.number, file).first->second
                                : sample.counted_files.emplace_back(file))
             .name_count;

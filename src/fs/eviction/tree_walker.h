@@ -34,6 +34,7 @@ struct CountedFile {
   InodeRecord record;
   InodeNumber directory{};
   std::string name;
+  PartitionIndex name_partition{};
   uint32_t name_count = 0;
 };
 
@@ -89,6 +90,7 @@ class TreeWalker {
                 bool keeps_key) const;
   void add_directory(const InodeRecord& record, const InodeRecord& parent, uint32_t parent_depth);
   Result<void> add_base_subdirectories(Worker& worker, const Directory& directory);
+
   Result<void> expand_directories(Worker& worker, size_t count);
   Result<std::vector<Page>> take_leaves(ReconnectingConnection& connection, PageQueue& queue,
                                         size_t count);

@@ -75,7 +75,7 @@ Result<InodeNumber> publish_image(Context& context, ImageRecord record,
   Inode root;
   root.record = {.number = record.get_inode_number(kRootInode), .mode = S_IFDIR};
   root.image_serial_number = record.root_serial_number;
-  TRY(bind_name(context, TRY(enter_shard(context, directory)), name, root));
+  TRY(bind_name(context, TRY(enter_shard(context, directory, name.partition)), name, root));
   return root.record.number;
 }
 

@@ -84,7 +84,7 @@ Result<bool> try_remove_image(Context& context, InodeNumber parent, std::string_
     TRY(store_image_record(context, image));
     return true;
   }
-  const DirectoryShard shard = TRY(enter_shard(context, directory));
+  const DirectoryShard shard = TRY(enter_shard(context, directory, name.partition));
   TRY(remove_image_record(context, image));
   TRY(remove_name(context, shard, name));
   return true;

@@ -1,6 +1,7 @@
 #include "fs/inode/inode.h"
 
 #include "fs/inode/attached_image.h"
+#include "fs/inode/directory_copies.h"
 #include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
 
@@ -24,6 +25,7 @@ Result<Inode> load_base_inode(Context& context, InodeNumber number) {
                   .parent = base.parent,
                   .device = attributes.device};
   inode.record.set_flag(kPinned, attributes.is_pinned);
+
   inode.record.block_count = divide_up(inode.record.size, kBlockSize);
   const bool is_attached = get_image_index(number) != 0;
   if (is_attached) inode.image_serial_number = attributes.serial_number;
@@ -58,6 +60,18 @@ InodeNumber make_inode_number(const Context& context, PartitionIndex partition, 
       count == 1 ? number : number + (count + to_integer(partition) - number % count) % count};
 }
 
+bool needs_reclaim_bit(const Layout& layout, const InodeRecord& record, const TableEntry& entry) {
+  return record.needs_reclamation() &&
+         entry.hash.partition == layout.get_home_partition(record.number);
+}
+
+// Only the home copy shows whether a removed directory is being freed.
+Result<void> check_home_copy(Context& context, InodeNumber number, bool is_copy_missing) {
+  TRY(load_unrecovered_inode(context, number));
+  if (!is_copy_missing) return {};
+  return make_corruption_error("a copy of directory {} is missing", to_integer(number));
+}
+
 Result<void> allocate_line(Context& context, Inode& inode) {
   inode.record.line = TRY(
       context.get_allocator(inode.get_partition()).allocate_unit(Heap::kLine, Priority::kNormal));
@@ -72,18 +86,25 @@ Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry) 
   return Inode{.record = decoded.record,
                .root = decoded.root,
                .entry = entry,
-               .has_reclaim_bit = decoded.record.needs_reclamation(),
-               .stored_usage = StoredUsage::make(decoded.record)};
+               .has_reclaim_bit = needs_reclaim_bit(layout, decoded.record, entry),
+               .stored_usage = StoredUsage::make(decoded.record),
+               .name = decoded.record.is_distributed()
+                           ? TRY(decode_directory_copy(entry.record)).name
+                           : std::string_view()};
 }
 
-Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number) {
+Result<Inode> load_inode_in_partition(Context& context, InodeNumber number,
+                                      PartitionIndex partition) {
   Result<Inode> inode = make_error(ESTALE);
   if (is_base_inode(number)) {
     inode = load_base_inode(context, number);
     if (!inode || inode->is_sealed) return inode;
   }
-  const TableEntry entry = TRY(find_entry(context.txn, {RecordKind::kInode, number}));
+  const TableEntry entry =
+      TRY(find_entry(context.txn, {RecordKind::kInode, number, {}, partition}));
+  const bool is_home = partition == context.layout.get_home_partition(number);
   if (!entry.is_present) {
+    if (!is_home) TRY(check_home_copy(context, number, /*is_copy_missing=*/true));
     if (inode) inode->entry = entry;
     return inode;
   }
@@ -97,21 +118,37 @@ Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number) {
   if (inode->record.has_flag(kDeleting) || inode->record.has_flag(kDeleted)) {
     return make_error(ESTALE);
   }
-  inode->content_version = static_cast<uint64_t>(
-      get_transaction_id(TRY(context.txn.load_original(get_inode_slot(context.layout, *inode)))));
+  const PoolOffset slot = get_inode_slot(context.layout, *inode);
+  inode->content_version =
+      static_cast<uint64_t>(get_transaction_id(TRY(context.txn.load_original(slot))));
+  if (!inode->is_distributed()) return inode;
+  if (!is_home && inode->record.is_orphan())
+    TRY(check_home_copy(context, number, /*is_copy_missing=*/false));
+  if (!context.txn.is_in_write_set(slot))
+    context.volume.get_distributed_directories().add_directory(number);
   return inode;
 }
 
-Result<Inode> load_inode(Context& context, InodeNumber number) {
-  auto inode = load_unrecovered_inode(context, number);
+Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number,
+                                     std::optional<PartitionIndex> preferred_partition) {
+  return load_inode_in_partition(context, number,
+                                 preferred_partition
+                                     ? choose_copy(context, number, *preferred_partition)
+                                     : context.layout.get_home_partition(number));
+}
+
+Result<Inode> load_inode(Context& context, InodeNumber number,
+                         std::optional<PartitionIndex> preferred_partition) {
+  auto inode = load_unrecovered_inode(context, number, preferred_partition);
   if (inode && inode->record.has_flag(kInvalidating)) {
     return context.request_retry_action(RetryAction::kFinishInvalidating, number);
   }
   return inode;
 }
 
-Result<Inode> load_directory(Context& context, InodeNumber number) {
-  auto inode = load_inode(context, number);
+Result<Inode> load_directory(Context& context, InodeNumber number,
+                             std::optional<PartitionIndex> preferred_partition) {
+  auto inode = load_inode(context, number, preferred_partition);
   if (inode && !inode->is_directory()) return make_error(ENOTDIR);
   return inode;
 }
@@ -159,13 +196,19 @@ void prefetch_next_inode(Context& context, PartitionIndex partition) {
 }
 
 Result<void> store_inode(Context& context, Inode& inode) {
-  PartitionAllocator& allocator = context.get_allocator(inode.get_partition());
+  if (inode.is_distributed()) [[unlikely]]
+    return store_copies(context, inode);
   TRY(count_usage_change(context, inode));
-  const bool is_new = !inode.is_in_overlay();
   inode.record.kind =
       inode.record.origin.is_known() ? RecordKind::kInodeWithOrigin : RecordKind::kInode;
+  return store_inode_record(context, inode, std::as_bytes(inode.root));
+}
+
+Result<void> store_inode_record(Context& context, Inode& inode, std::span<const std::byte> suffix) {
+  PartitionAllocator& allocator = context.get_allocator(inode.get_partition());
+  const bool is_new = !inode.is_in_overlay();
   const auto header = get_bytes(inode.record).first(inode.record.get_stored_size());
-  const size_t size = header.size() + inode.root.size_bytes();
+  const size_t size = header.size() + suffix.size();
   Priority priority = Priority::kNormal;
   if (is_new) {
     TRY(allocate_line(context, inode));
@@ -175,7 +218,7 @@ Result<void> store_inode(Context& context, Inode& inode) {
     TRY(context.get_allocator().free_record(inode.entry.reference));
   }
 
-  const auto bytes = context.txn.build_table_record({header, std::as_bytes(inode.root)});
+  const auto bytes = context.txn.build_table_record({header, suffix});
   // A record that shrinks stays in the data heap if the record heap is full.
   const bool stays_in_block = !is_new && inode.entry.reference.get_heap() == Heap::kData &&
                               priority == Priority::kNormal &&
@@ -193,7 +236,7 @@ Result<void> store_inode(Context& context, Inode& inode) {
     }
     if (!is_base_inode(inode.record.number)) TRY(store_last_use(context, inode));
   }
-  const bool needs_reclamation = inode.record.needs_reclamation();
+  const bool needs_reclamation = needs_reclaim_bit(context.layout, inode.record, inode.entry);
   if (needs_reclamation != inode.has_reclaim_bit) {
     TRY(set_reclaim_bit(context.txn, inode.entry.slot, needs_reclamation));
     inode.has_reclaim_bit = needs_reclamation;
@@ -233,7 +276,13 @@ Result<InodeTimes> load_times(Context& context, const Inode& inode) {
 
 Result<void> store_time(Context& context, Inode& inode, InodeWord word, Timestamp time) {
   if (!inode.is_in_overlay()) TRY(store_inode(context, inode));
-  return context.txn.store(get_inode_word(context.layout, inode, word), time);
+  if (!inode.is_distributed())
+    return context.txn.store(get_inode_word(context.layout, inode, word), time);
+  const auto copies = TRY(load_copies(context, inode));
+  for (const Inode& copy : copies) prefetch_times(context, copy);
+  for (const Inode& copy : copies)
+    TRY(context.txn.store(get_inode_word(context.layout, copy, word), time));
+  return {};
 }
 
 Result<Timestamp> get_next_change_time(Context& context, const Inode& inode) {

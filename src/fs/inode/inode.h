@@ -23,8 +23,11 @@ struct Inode {
   uint32_t image_serial_number = 0;  // Only in an attached image.
   StoredUsage stored_usage{};
   InodeTimes initial_times{};  // Until the inode is in the overlay and has a line.
+  std::string_view name{};     // Only of a distributed directory.
 
   bool is_directory() const { return S_ISDIR(record.mode); }
+  // See fs/inode/directory_copies.h.
+  bool is_distributed() const { return record.is_distributed(); }
   bool is_in_overlay() const { return entry.is_present; }
   // Of the record, the line and the blocks. Meaningless for a sealed inode.
   PartitionIndex get_partition() const { return entry.hash.partition; }
@@ -33,12 +36,19 @@ struct Inode {
   }
 };
 
-// Fails with ESTALE if the inode has been freed.
-Result<Inode> load_inode(Context& context, InodeNumber number);
+// Fails with ESTALE if the inode has been freed. For a directory that the host knows to be
+// distributed, returns the copy in `preferred_partition`. Otherwise the inode is in its home.
+Result<Inode> load_inode(Context& context, InodeNumber number,
+                         std::optional<PartitionIndex> preferred_partition = {});
 // Like load_inode(), but may return attributes that must not be used yet (kInvalidating).
-Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number);
+Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number,
+                                     std::optional<PartitionIndex> preferred_partition = {});
 // Fails with ENOTDIR for another type.
-Result<Inode> load_directory(Context& context, InodeNumber number);
+Result<Inode> load_directory(Context& context, InodeNumber number,
+                             std::optional<PartitionIndex> preferred_partition = {});
+// Like load_unrecovered_inode(). `partition` is the inode's home, unless it is distributed.
+Result<Inode> load_inode_in_partition(Context& context, InodeNumber number,
+                                      PartitionIndex partition);
 Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry);
 
 // Returns an inode with one link that store_inode() will insert. `partition` is that of its name.
@@ -50,6 +60,8 @@ void prefetch_new_inode(Context& context, const Inode& inode);
 void prefetch_next_inode(Context& context, PartitionIndex partition);
 // Writes a new record. For a base inode this is the copy-up.
 Result<void> store_inode(Context& context, Inode& inode);
+// The part of store_inode() that writes one record, in which `suffix` follows the InodeRecord.
+Result<void> store_inode_record(Context& context, Inode& inode, std::span<const std::byte> suffix);
 // R9: if `inode` is an orphan, adds its table slot to the write set. A reclaimer may have scanned
 // the hazard slots before this host set its own. Its transaction expects the old table slot, and
 // now fails.

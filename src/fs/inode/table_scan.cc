@@ -9,6 +9,14 @@ namespace {
 
 constexpr uint64_t kBucketsPerScan = 4096;
 
+// True for each copy of a distributed directory but that in its home.
+bool is_further_copy(const Layout& layout, SlotIndex slot, std::span<const std::byte> record) {
+  if (!layout.is_partitioned()) return false;
+  const Result<EntryKey> key = decode_key(record);
+  return key && key->kind == RecordKind::kInode &&
+         layout.get_partition(slot) != layout.get_home_partition(key->owner);
+}
+
 // Returns the slots that have changed during the scan, and whose records it has ignored (R3).
 Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
                                             uint64_t first_bucket, uint64_t end_bucket,
@@ -34,7 +42,9 @@ Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
   for (size_t index = 0; index < slots.size(); ++index) {
     const PoolOperation& comparison = batch[slots.size() + index];
     if (comparison.observed == comparison.expected) {
-      visit_record(RecordBatch::get_record(batch[index]), get_transaction_id(comparison.expected));
+      const auto record = RecordBatch::get_record(batch[index]);
+      if (!is_further_copy(layout, slots[index], record))
+        visit_record(record, get_transaction_id(comparison.expected));
     } else {
       changed_slots.push_back(slots[index]);
     }
@@ -72,7 +82,7 @@ Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind
             id = get_transaction_id(TRY(context.txn.load_original(layout.get_slot(slot))));
             return std::vector(entry.record.begin(), entry.record.end());
           }));
-      if (!record.empty()) filter_record(record, id);
+      if (!record.empty() && !is_further_copy(layout, slot, record)) filter_record(record, id);
     }
   }
   return {};

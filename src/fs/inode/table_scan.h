@@ -9,7 +9,8 @@ using RecordVisitor = std::function<void(std::span<const std::byte>)>;
 using SlotVisitor = std::function<void(std::span<const std::byte>, TransactionId)>;
 
 // Visits each table record of `kind` whose key exists throughout the call (R4), and some whose key
-// exists for a part of it. A damaged record is left to fsck.
+// exists for a part of it. A damaged record is left to fsck. Of a distributed directory, it visits
+// only the home copy.
 Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind kind,
                                 const RecordVisitor& visit_record);
 // The same for the buckets from `first_bucket` to before `end_bucket`, which are in the table.

@@ -6,6 +6,7 @@
 #include "fs/data/image_checksum_file.h"
 #include "fs/directory/shards.h"
 #include "fs/eviction/space_search.h"
+#include "fs/inode/directory_copies.h"
 #include "fs/preallocation/block_loan.h"
 
 namespace poolfs {
@@ -46,7 +47,8 @@ Result<void> JoinedVolume::search_for_space(const std::stop_token& stop_token,
 }
 
 Result<void> JoinedVolume::attempt_retry_action(Context& context, const RetryAction& action) {
-  Inode inode = TRY(load_unrecovered_inode(context, action.inode));
+  Inode inode =
+      TRY(load_unrecovered_inode(context, action.inode, choose_random_partition(context)));
   if (inode.record.has_flag(kInvalidating)) return finish_invalidating(context, inode);
   if (action.kind == RetryAction::kClearEvictionMark) {
     if (inode.record.get_eviction_mark() == 0) return {};

@@ -54,9 +54,11 @@ class SnapshotBuilder {
         std::max(snapshot_version_.record_count, kMinRemovalLogEntryLimit);
     for (const auto& [name, remove_version] :
          TRY(copy_logged_names(previous, max_entry_count, storage))) {
-      if (name.record.parent != directory_ || snapshot_version_.is_before(remove_version)) continue;
+      if (name.record.parent != directory_ ||
+          snapshot_version_.is_before(get_partition(name), remove_version))
+        continue;
       ++removal_count;
-      if (!previous.snapshot_version.is_before(name.record.insert_version))
+      if (!previous.snapshot_version.is_before(get_partition(name), name.record.insert_version))
         removals.push_back({get_slot_key(name.record)});
     }
     if (removal_count != expected_removal_count) return false;
@@ -114,8 +116,8 @@ class SnapshotBuilder {
     std::vector<KeyedEntry> additions;
     for (const auto& [name, remove_version] : names) {
       const uint64_t key = get_slot_key(name.record);
-      if (is_inserted_by_snapshot(name) && snapshot_version_.is_before(remove_version) &&
-          !has_record(key)) {
+      if (is_inserted_by_snapshot(name) &&
+          snapshot_version_.is_before(get_partition(name), remove_version) && !has_record(key)) {
         additions.push_back(make_keyed_entry(name, key, 0));
       }
     }
@@ -123,9 +125,12 @@ class SnapshotBuilder {
   }
 
  private:
+  PartitionIndex get_partition(const DecodedName& name) const {
+    return connection_.get_layout().get_partition(Heap::kPage, name.record.listing_page);
+  }
   bool is_inserted_by_snapshot(const DecodedName& name) const {
     return name.record.parent == directory_ &&
-           !snapshot_version_.is_before(name.record.insert_version);
+           !snapshot_version_.is_before(get_partition(name), name.record.insert_version);
   }
   bool has_record(uint64_t key) const { return state_.records.count_range(key, key + 1) > 0; }
 
@@ -178,7 +183,13 @@ class SnapshotBuilder {
                                                      uint64_t max_entry_count,
                                                      RecordBatch& storage) {
     const Layout& layout = connection_.get_layout();
-    const std::vector<RemovalLogState> ends = TRY(load_removal_log_states(connection_));
+    const bool has_all_logs = origin.removal_logs.size() > layout.get_worker_count();
+    const PartitionIndex first_partition =
+        has_all_logs ? PartitionIndex{0} : layout.get_home_partition(directory_);
+    const auto load_positions = [&] {
+      return load_directory_removal_logs(connection_, directory_, has_all_logs);
+    };
+    const std::vector<RemovalLogState> ends = TRY(load_positions());
     std::vector<RemovalLogState> starts = origin.removal_logs;
     uint64_t entry_count = 0;
     for (size_t worker = 0; worker < ends.size(); ++worker) {
@@ -196,14 +207,16 @@ class SnapshotBuilder {
     };
     std::vector<LoggedRemoval> entries;
     const std::vector<RemovalLogEntry> records =
-        TRY(load_removal_log_entries(connection_, starts, ends));
+        TRY(load_removal_log_entries(connection_, starts, ends, first_partition));
     auto record = records.begin();
     for (size_t worker = 0; worker < ends.size(); ++worker) {
+      const auto partition =
+          PartitionIndex(to_integer(first_partition) + worker / layout.get_worker_count());
       for (uint64_t position = starts[worker].head; position < ends[worker].head;
            ++position, ++record) {
         const ShardVersion remove_version{record->remove_version.value};
         if (record->get_tag() == RemovalLogEntry::compute_tag(directory_) &&
-            origin.snapshot_version.is_before(remove_version)) {
+            origin.snapshot_version.is_before(partition, remove_version)) {
           TRY(storage.add_record(layout, record->record.value));
           entries.push_back({worker, position, remove_version});
         }
@@ -214,7 +227,7 @@ class SnapshotBuilder {
     TRY(connection_.execute_reads(reads));
     // R3: a record is freed when the log's tail passes its entry, and may have been reused during
     // the copy. So load the tails again, and drop those entries.
-    const std::vector<RemovalLogState> removal_logs = TRY(load_removal_log_states(connection_));
+    const std::vector<RemovalLogState> removal_logs = TRY(load_positions());
     for (size_t index = 0; index < entries.size(); ++index) {
       const LoggedRemoval& entry = entries[index];
       const RemovalLogState& removal_log = removal_logs[entry.worker];
@@ -233,6 +246,14 @@ class SnapshotBuilder {
 };
 
 }  // namespace
+
+Result<std::vector<RemovalLogState>> load_directory_removal_logs(ReconnectingConnection& connection,
+                                                                 InodeNumber directory,
+                                                                 bool is_distributed) {
+  if (is_distributed) return load_removal_log_states(connection);
+  return load_partition_removal_logs(connection,
+                                     connection.get_layout().get_home_partition(directory));
+}
 
 SnapshotState make_base_snapshot(std::span<const DirectoryEntry> entries) {
   const auto entry_count = static_cast<uint32_t>(entries.size());

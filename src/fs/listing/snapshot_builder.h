@@ -18,7 +18,9 @@ namespace poolfs {
 struct SnapshotState {
   SnapshotVersion snapshot_version{};
   // The positions of the removal logs, loaded before `snapshot_version`. So every removal after
-  // `snapshot_version` is logged at or after these heads. Empty if they were not loaded.
+  // `snapshot_version` is logged at or after these heads. Empty if they were not loaded. A local
+  // directory
+  // needs only those of its home.
   std::vector<RemovalLogState> removal_logs{};
   EntryMap records{};             // By make_slot_key(), with whiteouts.
   EntryMap base_entries{};        // Those of the base image that none of `records` hides.
@@ -26,6 +28,11 @@ struct SnapshotState {
 
   bool is_complete() const { return records.get_size() == snapshot_version.record_count; }
 };
+
+// Loads the positions of the removal logs that can have records of `directory`.
+Result<std::vector<RemovalLogState>> load_directory_removal_logs(ReconnectingConnection& connection,
+                                                                 InodeNumber directory,
+                                                                 bool is_distributed);
 
 // Returns the snapshot of a directory with the image's `entries`, from before its first change.
 SnapshotState make_base_snapshot(std::span<const DirectoryEntry> entries);

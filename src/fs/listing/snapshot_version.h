@@ -11,13 +11,18 @@ struct SnapshotVersion {
   DotEntries dot_entries{};
   bool is_removed = false;
   uint64_t record_count = 0;  // Of the directory's name records, whiteouts included.
-  std::vector<uint64_t> shard_versions{};
-  std::vector<ShardRoot> roots{};
+  bool is_distributed = false;
+  // By partition. It may end early, since a local directory has shards only in its home.
+  std::vector<std::vector<uint64_t>> shard_versions{};
+  std::vector<ShardRoot> roots{};  // From the same instant or a later one.
 
-  // True if this snapshot version precedes `event`, the insert or remove version of a name record.
-  bool is_before(ShardVersion event) const {
-    return event.get_shard_index() >= shard_versions.size() ||
-           shard_versions[event.get_shard_index()] < event.get_version();
+  // True if this snapshot version precedes `event`, the insert or remove version of a name record
+  // in `partition`.
+  bool is_before(PartitionIndex partition, ShardVersion event) const {
+    if (to_integer(partition) >= shard_versions.size()) return true;
+    const std::vector<uint64_t>& versions = shard_versions[to_integer(partition)];
+    return event.get_shard_index() >= versions.size() ||
+           versions[event.get_shard_index()] < event.get_version();
   }
   // The sum of the shard versions. Each insertion and each removal of a record adds 1, so it orders
   // the snapshot versions of one directory.
@@ -31,5 +36,9 @@ struct SnapshotVersion {
 Result<SnapshotVersion> load_snapshot_version(
     Volume& volume, const Caller& caller, InodeNumber directory,
     std::optional<std::chrono::nanoseconds> retention_time = std::nullopt);
+
+// Runs `function` while a priority request covers every word of `partitions`.
+Result<void> run_with_priority(Volume& volume, const Caller& caller, PartitionSet partitions,
+                               FunctionRef<Result<void>()> function);
 
 }  // namespace poolfs

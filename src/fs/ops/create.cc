@@ -3,6 +3,8 @@
 
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/data/file_data.h"
+#include "fs/directory/distribution.h"
+#include "fs/directory/placement.h"
 #include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
@@ -27,6 +29,13 @@ uint32_t get_effective_umask(const Caller& caller, const Inode& directory) {
   return caller.umask & (is_shared ? S_IRWXU | S_IRWXO : ACCESSPERMS);
 }
 
+Result<bool> should_distribute_new_directory(Context& context, const Inode& parent,
+                                             const Name& name) {
+  if (context.layout.places_inodes_at_random())
+    return context.worker.connection.generate_random() % 2 == 0;
+  return should_distribute_child(context, parent, name.entry_name, /*exists=*/false);
+}
+
 // `initialize` completes the new inode.
 template <typename Initializer>
 Result<Attributes> create_child(Volume& volume, const Caller& caller, InodeNumber parent,
@@ -34,9 +43,9 @@ Result<Attributes> create_child(Volume& volume, const Caller& caller, InodeNumbe
                                 const Initializer& initialize) {
   return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
     prefetch_creation(context, parent, entry_name);
-    Inode directory = TRY(load_directory(context, parent));
+    Inode directory = TRY(load_parent(context, parent, entry_name));
     Name name = TRY(find_absent_name(context, directory, entry_name));
-    Inode inode = TRY(make_child_inode(context, directory, mode));
+    Inode inode = TRY(make_child_inode(context, directory, entry_name, mode));
     TRY(initialize(context, inode));
     return insert_child(context, directory, name, inode);
   });
@@ -66,10 +75,14 @@ std::pair<uint32_t, uint32_t> compute_child_mode_and_group(const Caller& caller,
   return {mode, gid};
 }
 
-Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_t mode) {
+Result<Inode> make_child_inode(Context& context, const Inode& directory,
+                               std::string_view entry_name, uint32_t mode) {
   TRY(check_may_create(context.caller, directory));
   const auto [child_mode, gid] = compute_child_mode_and_group(context.caller, directory, mode);
-  Inode inode = create_inode(context, directory.get_partition(), child_mode, gid);
+  const PartitionIndex partition = entry_name.empty()
+                                       ? directory.get_partition()
+                                       : get_name_partition(context.layout, directory, entry_name);
+  Inode inode = create_inode(context, partition, child_mode, gid);
   inode.record.cache_tree = directory.record.cache_tree;
   context.space_consumer = {directory.record.cache_tree};
   if (inode.is_directory()) {
@@ -80,8 +93,11 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory, uint32_
 }
 
 Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, Inode& inode) {
+  const bool is_distributed =
+      inode.is_directory() && TRY(should_distribute_new_directory(context, directory, name));
   TRY(store_inode(context, inode));
-  TRY(bind_name(context, TRY(enter_shard(context, directory)), name, inode));
+  if (is_distributed) TRY(distribute_directory(context, inode, name.entry_name));
+  TRY(bind_name(context, TRY(enter_shard(context, directory, name.partition)), name, inode));
   context.effects.cache_event = {name.cache_tree, CacheEvent::kNone,
                                  context.caller.looks_up_new_names};
   prefetch_next_inode(context, inode.get_partition());
@@ -96,7 +112,7 @@ Result<Attributes> FileSystem::make_directory(const Caller& caller, InodeNumber 
                                               std::string_view name, uint32_t mode) {
   return create_child(*volume_, caller, parent, name, S_IFDIR | (mode & ALLPERMS),
                       [name](Context&, Inode& inode) {
-                        set_short_name(inode, name);
+                        set_directory_name(inode, name);
                         return Result<void>();
                       });
 }
@@ -130,7 +146,7 @@ Result<Attributes> FileSystem::link(const Caller& caller, InodeNumber inode_numb
                                     InodeNumber parent, std::string_view entry_name) {
   return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
     Inode inode = TRY(load_inode(context, inode_number));
-    Inode directory = TRY(load_directory(context, parent));
+    Inode directory = TRY(load_parent(context, parent, entry_name));
     Name name = TRY(find_absent_name(context, directory, entry_name));
     if (!inode.is_sealed) TRY(check_may_link(caller, inode));
     TRY(check_may_create(caller, directory));
@@ -148,7 +164,7 @@ Result<Attributes> FileSystem::link(const Caller& caller, InodeNumber inode_numb
     TRY(count_added_name(context, inode, name.cache_tree, inode.record.link_count - 1));
     TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));
-    TRY(bind_name(context, TRY(enter_shard(context, directory)), name, inode));
+    TRY(bind_name(context, TRY(enter_shard(context, directory, name.partition)), name, inode));
     context.effects.cache_event = {name.cache_tree, CacheEvent::kNone,
                                    context.caller.looks_up_new_names};
     return load_attributes(context, inode);

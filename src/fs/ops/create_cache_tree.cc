@@ -2,6 +2,8 @@
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/eviction/budget.h"
 #include "fs/inode/permissions.h"
+#include "fs/ops/distribute.h"
+#include "fs/transfer_support.h"
 #include "fs/usage/tree_records.h"
 
 namespace poolfs {
@@ -83,7 +85,7 @@ Result<void> inherit_tree(Context& context, InodeNumber number, std::string_view
   if (directory.is_sealed || directory.record.is_orphan()) return {};
   const bool lacks_short_name =
       !name.empty() && !is_short_name_known(directory.record.get_label().short_name);
-  if (lacks_short_name) set_short_name(directory, name);
+  if (lacks_short_name) set_directory_name(directory, name);
   if (!needs_change(get_partial_attributes(directory), options)) {
     return lacks_short_name ? store_inode(context, directory) : Result<void>();
   }
@@ -142,6 +144,7 @@ Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber dir
                            return attributes;
                          }));
   }
+  TRY(TransferSupport::distribute_path(*this, caller, directory));
   TRY(create_root(*volume_, caller, directory, options));
   // get_attributes() completes the invalidation of the directory's shards before the walk reads its
   // entries. A concurrent mkdir has then either committed, and is in the listing, or it retries and
@@ -151,6 +154,8 @@ Result<void> FileSystem::create_cache_tree(const Caller& caller, InodeNumber dir
                          TRY(volume_->run(caller, Access::kWrite, [&](Context& context) {
                            return inherit_tree(context, number, name, options);
                          }));
+                         if (!name.empty())
+                           TRY(distribute_hot_directory(*volume_, caller, number, name));
                          return get_attributes(caller, number);
                        }));
   return update_tree_records(*volume_, caller, directory, options);

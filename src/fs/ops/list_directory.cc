@@ -102,21 +102,19 @@ class DirectoryLister {
     std::optional<std::chrono::nanoseconds> retention_time;
     for (int attempt_count = 1;; ++attempt_count) {
       const auto start_time = volume_.get_environment().get_monotonic_time();
-      const auto run = [&] {
-        return run_attempt(attempt_count, *snapshot, snapshot_version, retention_time);
+      const auto run = [&]() -> Result<void> {
+        snapshot = TRY(run_attempt(attempt_count, *snapshot, snapshot_version, retention_time));
+        snapshot_version.is_distributed = snapshot->snapshot_version.is_distributed;
+        return {};
       };
-      const auto run_with_priority =
-          [&](ReconnectingConnection& connection) -> Result<SharedState> {
-        PriorityRequest request(connection);
-        TRY(request.publish_words(volume_.get_layout().get_home_partition(directory_), {},
-                                  kMaxPriorityRequestTimeout));
-        Result<SharedState> result = run();
-        if (request.is_published()) request.withdraw_words();
-        return result;
-      };
-      snapshot =
-          TRY(attempt_count > kAttemptCountWithoutPriority ? run_with_connection(run_with_priority)
-                                                           : run());
+      const Layout& layout = volume_.get_layout();
+      const PartitionSet partitions =
+          snapshot_version.is_distributed
+              ? layout.get_partitions()
+              : PartitionSet::make(layout.get_home_partition(directory_));
+      TRY(attempt_count > kAttemptCountWithoutPriority
+              ? run_with_priority(volume_, caller_, partitions, run)
+              : run());
       if (snapshot->snapshot_version.is_removed || snapshot->is_complete()) return snapshot;
       if (is_stopped_or_aborted(caller_.stop_token)) return make_error(EINTR);
       if (attempt_count >= kAttemptCountWithoutRetention) {
@@ -131,7 +129,9 @@ class DirectoryLister {
                                   std::optional<std::chrono::nanoseconds> retention_time) {
     std::vector<RemovalLogState> removal_logs;
     if (attempt_count > 1 || snapshot_version.record_count >= kMinRecordCountForRemovalLogs) {
-      removal_logs = TRY(run_with_connection(load_removal_log_states));
+      removal_logs = TRY(run_with_connection([&](ReconnectingConnection& connection) {
+        return load_directory_removal_logs(connection, directory_, snapshot_version.is_distributed);
+      }));
       snapshot_version = TRY(load_snapshot_version(volume_, caller_, directory_, retention_time));
       if (snapshot_version.is_removed)
         return std::make_shared<const SnapshotState>(SnapshotState{snapshot_version});

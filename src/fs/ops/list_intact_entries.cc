@@ -3,6 +3,7 @@
 
 #include "format/checksums.h"
 #include "fs/directory/names.h"
+#include "fs/directory/placement.h"
 #include "fs/inode/permissions.h"
 #include "fs/listing/listing_scan.h"
 #include "fs/listing/snapshot_version.h"
@@ -52,7 +53,7 @@ Result<std::vector<DirectoryEntry>> TransferSupport::list_intact_entries(FileSys
   for (const DirectoryEntry& entry : candidates) {
     const auto inode = file_system.volume_->run(
         caller, Access::kRead, [&](Context& context) -> Result<InodeNumber> {
-          const Inode parent = TRY(load_directory(context, directory));
+          const Inode parent = TRY(load_parent(context, directory, entry.name));
           return TRY(find_name(context, parent, entry.name)).inode;
         });
     if (is_corruption(inode)) continue;

@@ -3,6 +3,7 @@
 
 #include "fs/data/file_data.h"
 #include "fs/directory/names.h"
+#include "fs/directory/placement.h"
 #include "fs/inode/attribute_record.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
@@ -14,19 +15,25 @@ namespace {
 
 Result<Name> look_up_name(Context& context, InodeNumber parent, std::string_view entry_name) {
   prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
-  return find_name(context, TRY(load_directory(context, parent)), entry_name);
+  return find_name(context, TRY(load_parent(context, parent, entry_name)), entry_name);
 }
 
 }  // namespace
 
 Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view entry_name) {
-  if (!is_dot_or_dot_dot(entry_name))
-    return load_named_inode(context, TRY(look_up_name(context, parent, entry_name)));
-  const Inode directory = TRY(load_directory(context, parent));
-  TRY(check_permission(context.caller, directory, X_OK));
-  if (entry_name == ".") return directory;
-  if (directory.record.is_orphan()) return make_error(ENOENT);
-  return load_directory(context, directory.record.parent);
+  prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
+  return look_up_inode(context, TRY(load_path_start(context, parent, entry_name)), entry_name);
+}
+
+Result<Inode> look_up_inode(Context& context, const Inode& parent, std::string_view entry_name) {
+  if (!is_dot_or_dot_dot(entry_name)) {
+    if (auto child = TRY(find_distributed_child(context, parent, entry_name))) return *child;
+    return load_named_inode(context, TRY(find_name(context, parent, entry_name)));
+  }
+  TRY(check_permission(context.caller, parent, X_OK));
+  if (entry_name == ".") return parent;
+  if (parent.record.is_orphan()) return make_error(ENOENT);
+  return load_directory(context, parent.record.parent, parent.get_partition());
 }
 
 Result<std::span<const Word>> sample_times(Context& context, const Inode& inode) {
@@ -170,7 +177,8 @@ Result<void> MountSupport::update_content_states(FileSystem& file_system, const 
 Result<void> FileSystem::check_access(const Caller& caller, InodeNumber inode, int mask) {
   if ((mask & ~(R_OK | W_OK | X_OK)) != 0) return make_error(EINVAL);
   return volume_->run(caller, Access::kRead, [&](Context& context) -> Result<void> {
-    TRY(check_permission(caller, TRY(load_inode(context, inode)), mask));
+    TRY(check_permission(caller, TRY(load_inode(context, inode, choose_random_partition(context))),
+                         mask));
     if ((mask & W_OK) != 0 && volume_->is_read_only()) return make_error(EROFS);
     return {};
   });

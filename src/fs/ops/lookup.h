@@ -4,8 +4,9 @@
 
 namespace poolfs {
 
-// `entry_name` may be "." or "..".
+// `entry_name` may be "." or "..". For a distributed directory, the result may be any copy.
 Result<Inode> look_up_inode(Context& context, InodeNumber parent, std::string_view entry_name);
+Result<Inode> look_up_inode(Context& context, const Inode& parent, std::string_view entry_name);
 // Returns the directory of the last name of `path`, and that name. It is empty for `start` itself.
 // Appends each directory of the path, from `start` on, to `directories`.
 Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::string_view path,

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 
 #include "fs/data/file_data.h"
+#include "fs/directory/placement.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/open_file.h"
 #include "fs/inode/permissions.h"
@@ -63,6 +64,8 @@ Access choose_access(const Volume& volume, int flags) {
 }  // namespace
 
 Result<void> open_existing(Context& context, OpenFile& file, Inode inode) {
+  // R9: the hazard slot and the validation after it must be in one partition.
+  if (inode.is_distributed()) inode = TRY(load_inode(context, inode.record.number));
   if (file.flags != O_PATH) TRY(check_open(context, file, inode));
   if (is_truncation(file, inode)) {
     TRY(require_write_access(context));
@@ -119,7 +122,7 @@ Result<File> FileSystem::open_at(const Caller& caller, InodeNumber parent,
     } else {
       prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
     }
-    Inode directory = TRY(load_directory(context, parent));
+    Inode directory = TRY(load_parent(context, parent, entry_name));
     const bool is_exclusive = may_create && (flags & O_EXCL) != 0;
     Name name = TRY(
         find_name(context, directory, entry_name,
@@ -129,7 +132,8 @@ Result<File> FileSystem::open_at(const Caller& caller, InodeNumber parent,
       return open_child(context, *file, directory, TRY(load_named_inode(context, name)));
     }
     TRY(require_write_access(context));
-    Inode inode = TRY(make_child_inode(context, directory, S_IFREG | (mode & ALLPERMS)));
+    Inode inode =
+        TRY(make_child_inode(context, directory, entry_name, S_IFREG | (mode & ALLPERMS)));
     file->attributes = TRY(insert_child(context, directory, name, inode));
     file->was_created = true;
     return file->protect_inode(context, inode);

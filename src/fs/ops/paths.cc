@@ -2,6 +2,7 @@
 #include "common/text.h"
 #include "fs/data/file_data.h"
 #include "fs/directory/names.h"
+#include "fs/directory/placement.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 #include "fs/ops/lookup.h"
@@ -43,7 +44,9 @@ class PathResolver {
 
   // Returns true in `is_open` if `file` was opened.
   Result<ResolvedPaths> resolve_paths(OpenFile* file, bool& is_open) {
-    const Inode directory = TRY(load_directory(context_, query_.directory));
+    const Inode directory =
+        TRY(load_path_start(context_, query_.directory,
+                            query_.paths.empty() ? std::string_view() : query_.paths.front()));
     TRY(add_inode(directory, false));
     std::optional<Inode> last_inode;
     for (const std::string& path : query_.paths) last_inode = TRY(walk_path(directory, path));
@@ -79,8 +82,8 @@ class PathResolver {
   }
 
   Result<Inode> find_child(const Inode& directory, std::string_view entry_name, bool is_last) {
-    if (is_dot_or_dot_dot(entry_name))
-      return look_up_inode(context_, directory.record.number, entry_name);
+    if (is_dot_or_dot_dot(entry_name)) return look_up_inode(context_, directory, entry_name);
+    if (auto child = TRY(find_distributed_child(context_, directory, entry_name))) return *child;
     const bool is_removal = is_last && query_.purpose == PathPurpose::kRemove;
     // A scan for the last name replaces the validation of its cached record, at no extra cost. That
     // does not hold for an open, which needs another batch for its hazard slot, nor for several
@@ -140,7 +143,8 @@ Result<void> fetch_last_names(Context& context, std::span<const std::string> pat
     const auto location = find_parent(context, path);
     if (!location && is_unusable_file(location.error())) continue;
     const auto [parent, entry_name] = TRY(location);
-    keys.push_back({RecordKind::kName, parent.record.number, entry_name});
+    keys.push_back({RecordKind::kName, parent.record.number, entry_name,
+                    get_name_partition(context.layout, parent, entry_name)});
   }
   return fetch_entries(context.txn, keys);
 }
@@ -152,7 +156,7 @@ Result<Inode> find_regular_file(Context& context, std::string_view path, bool re
   if (requires_cache_tree && inode.record.cache_tree == 0) return make_error(EXDEV);
   inode =
       TRY(is_dot_or_dot_dot(entry_name)
-              ? look_up_inode(context, inode.record.number, entry_name)
+              ? look_up_inode(context, inode, entry_name)
               : load_named_inode(context, TRY(find_name(context, inode, entry_name, read_scope))));
   if (inode.is_directory()) return make_error(EISDIR);
   if (!S_ISREG(inode.record.mode)) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENXIO);
@@ -166,13 +170,13 @@ Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::st
                                                        InodeNumber start,
                                                        PathDirectories* directories) {
   TRY(check_name_count(path));
-  Inode inode = TRY(load_directory(context, start));
+  Inode inode = TRY(load_path_start(context, start, path));
   while (true) {
     if (directories != nullptr)
       directories->push_back({inode.record.number, inode.content_version});
     const std::string_view entry_name = take_name(path);
     if (path.empty()) return std::pair(inode, entry_name);
-    inode = TRY(look_up_inode(context, inode.record.number, entry_name));
+    inode = TRY(look_up_inode(context, inode, entry_name));
     if (!inode.is_directory()) return make_error(S_ISLNK(inode.record.mode) ? ELOOP : ENOTDIR);
   }
 }

@@ -5,6 +5,7 @@
 
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/data/file_data.h"
+#include "fs/directory/placement.h"
 #include "fs/eviction/evictor.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
@@ -39,7 +40,7 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
 Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode) {
   TRY(split_large_root(context, inode));
   TRY(store_inode(context, inode));
-  const DirectoryShard shard = TRY(enter_shard(context, directory));
+  const DirectoryShard shard = TRY(enter_shard(context, directory, target.name.partition));
   if (target.replaced) TRY(drop_link(context, target.name, *target.replaced));
   TRY(bind_name(context, shard, target.name, inode));
   context.effects.cache_event = CacheEvent::make(CacheEvent::kStore, inode.record);
@@ -56,7 +57,7 @@ Result<InodeNumber> publish_content(Context& context, Inode& directory, std::str
                                     uint32_t mode, std::span<const std::byte> content,
                                     PublishCondition condition, const PathDirectories& path = {},
                                     OverwriteDetector* detector = nullptr) {
-  Inode inode = TRY(make_child_inode(context, directory, S_IFREG | (mode & ALLPERMS)));
+  Inode inode = TRY(make_child_inode(context, directory, entry_name, S_IFREG | (mode & ALLPERMS)));
   if (!content.empty()) TRY(write_data(context, inode, 0, content, DataLifetime::kOperation));
   prefetch_new_inode(context, inode);
   Target target = TRY(find_target(context, directory, entry_name, condition));
@@ -123,9 +124,10 @@ Result<InodeNumber> publish_at_path(Volume& volume, const Caller& caller, InodeN
     auto [directory, name] = TRY(find_parent(context, path, start, &directories));
     if (name.empty() || path.ends_with('/')) return make_error(EISDIR);
     if (directory.record.cache_tree == 0) return make_error(EXDEV);
-    refresh_path_guards(context, directories);
+    const PartitionIndex partition = get_name_partition(context.layout, directory, name);
+    refresh_path_guards(context, directories, partition);
     const InodeNumber number = TRY(publish(context, directories, directory, name));
-    TRY(require_unchanged_path(context, directories));
+    TRY(require_unchanged_path(context, directories, partition));
     return number;
   });
 }
@@ -140,7 +142,7 @@ Result<InodeNumber> FileSystem::publish_file(const Caller& caller, InodeNumber p
   volume_->get_evictor().wait_while_throttled(caller.stop_token);
   return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
     prefetch_creation(context, parent, name);
-    Inode directory = TRY(load_directory(context, parent));
+    Inode directory = TRY(load_parent(context, parent, name));
     return publish_content(context, directory, name, mode, content, condition);
   });
 }
@@ -163,22 +165,28 @@ Result<InodeNumber> FileSystem::publish_entry(const Caller& caller, InodeNumber 
   return !result && result.error().code == EALREADY ? kNoInode : result;
 }
 
-Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber directory,
-                                             uint32_t mode) {
-  auto file = std::make_unique<OpenFile>(*volume_, O_RDWR);
+Result<std::unique_ptr<OpenFile>> create_unnamed_file(Volume& volume, const Caller& caller,
+                                                      InodeNumber directory,
+                                                      std::string_view future_name, uint32_t mode) {
+  auto file = std::make_unique<OpenFile>(volume, O_RDWR);
   file->was_created = true;
-  TRY(volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
-    Inode inode = TRY(make_child_inode(context, TRY(load_directory(context, directory)),
-                                       S_IFREG | (mode & ALLPERMS)));
+  TRY(volume.run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+    const Inode parent = TRY(load_path_start(context, directory, future_name));
+    Inode inode = TRY(make_child_inode(context, parent, future_name, S_IFREG | (mode & ALLPERMS)));
     return store_unnamed_file(context, inode, *file);
   }));
-  return File(std::move(file));
+  return file;
+}
+
+Result<File> FileSystem::create_unnamed_file(const Caller& caller, InodeNumber directory,
+                                             uint32_t mode) {
+  return File(TRY(poolfs::create_unnamed_file(*volume_, caller, directory, "", mode)));
 }
 
 Result<InodeNumber> File::publish(const Caller& caller, InodeNumber parent, std::string_view name,
                                   PublishCondition condition) {
   return state_->volume.run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
-    Inode directory = TRY(load_directory(context, parent));
+    Inode directory = TRY(load_parent(context, parent, name));
     return publish_open_file(context, *state_, directory, name, condition);
   });
 }

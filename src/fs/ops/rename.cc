@@ -5,6 +5,7 @@
 #include "fs/directory/ancestors.h"
 #include "fs/directory/names.h"
 #include "fs/directory/path_guards.h"
+#include "fs/directory/placement.h"
 #include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
@@ -26,7 +27,7 @@ struct Side {
 
 // True if the inode of `side` is the directory of `other`, or one of its ancestors.
 Result<bool> is_ancestor(Context& context, const Side& side, const Side& other) {
-  if (!side.is_directory() || &side.directory == &other.directory) return false;
+  if (!side.is_directory() || side.name.directory == other.name.directory) return false;
   const auto ancestors = TRY(load_ancestors(context, other.directory));
   return std::ranges::find(ancestors, side.name.inode) != ancestors.end();
 }
@@ -35,7 +36,7 @@ Result<void> check_may_move(Context& context, const Side& side, const Side& othe
   if (!side.inode) return {};
   if (side.inode->record.has_flag(kPinned)) return make_error(EBUSY);
   TRY(check_no_mount_mark(context, *side.inode));
-  if (!side.is_directory() || &side.directory == &other.directory) return {};
+  if (!side.is_directory() || side.name.directory == other.name.directory) return {};
   // Moving a directory to another parent changes its "..", which needs write permission.
   TRY(check_permission(context.caller, *side.inode, W_OK));
   return check_cache_tree_boundary(*side.inode, side.directory, other.directory);
@@ -93,7 +94,7 @@ Result<void> move_inode(Context& context, Inode& inode, const Side& origin,
     // The record is stored even if it is unchanged. A concurrent pin writes the same table slot, so
     // a pinned directory is never renamed.
     inode.record.parent = parent.record.number;
-    set_short_name(inode, destination.name.entry_name);
+    set_directory_name(inode, destination.name.entry_name);
     TRY(store_inode(context, inode));
   } else if (TRY(update_moved_file(context, inode, origin, destination))) {
     TRY(split_large_root(context, inode));
@@ -131,10 +132,13 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
       .cancels_miss = !target.inode && context.caller.looks_up_new_names,
       .size = source_inode.record.size};
 
-  const DirectoryShard source_shard = TRY(enter_shard(context, source.directory));
-  const DirectoryShard target_shard = &source.directory == &target.directory
-                                          ? source_shard
-                                          : TRY(enter_shard(context, target.directory));
+  const DirectoryShard source_shard =
+      TRY(enter_shard(context, source.directory, source.name.partition));
+  const DirectoryShard target_shard =
+      source.name.directory == target.name.directory &&
+              source.name.partition == target.name.partition
+          ? source_shard
+          : TRY(enter_shard(context, target.directory, target.name.partition));
   TRY(move_inode(context, source_inode, source, target));
   if (target.inode && mode == RenameMode::kExchange) {
     // An exchange keeps the replaced file visible, so it changes both bucket versions.
@@ -154,12 +158,13 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
 
 // Fails the commits that depend on the old path of the directory `side.inode`. A slow host keeps
 // losing the path guards to them. It then sets kInvalidating (R6), so that whoever next uses the
-// directory or its old parent writes the guards, and adds both to `marked_inodes`.
+// directory or its old parent writes the guards, and adds both to `marked_inodes`. A distributed
+// directory always takes that way.
 Result<void> invalidate_old_path(Context& context, Side& side,
                                  std::vector<InodeNumber>& marked_inodes) {
   constexpr uint32_t kMaxConflictCount = 2;
-  if (context.txn.get_conflict_count() <= kMaxConflictCount) {
-    return invalidate_path_guards(context, side.inode->record.number);
+  if (context.txn.get_conflict_count() <= kMaxConflictCount && !side.inode->is_distributed()) {
+    return invalidate_path_guards(context, *side.inode);
   }
   for (Inode* directory : {&*side.inode, &side.directory}) {
     directory->record.set_flag(kInvalidating);
@@ -188,10 +193,10 @@ Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
   TRY(volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
     marked_inodes.clear();
     prefetch_entry(context.txn, {RecordKind::kName, target_parent, target_name});
-    Inode source_directory = TRY(load_directory(context, source_parent));
+    Inode source_directory = TRY(load_parent(context, source_parent, source_name));
     std::optional<Inode> other_directory;
-    if (target_parent != source_parent)
-      other_directory = TRY(load_directory(context, target_parent));
+    if (target_parent != source_parent || source_directory.is_distributed())
+      other_directory = TRY(load_parent(context, target_parent, target_name));
     Inode& target_directory = other_directory ? *other_directory : source_directory;
     Side source{source_directory, TRY(find_name(context, source_directory, source_name))};
     Side target{target_directory, TRY(find_name(context, target_directory, target_name,

@@ -3,6 +3,7 @@
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/data/extent_tree.h"
 #include "fs/data/file_data.h"
+#include "fs/directory/placement.h"
 #include "fs/eviction/budget.h"
 #include "fs/eviction/evictor.h"
 #include "fs/eviction/tree_usage.h"
@@ -94,7 +95,7 @@ Result<InodeNumber> try_restore_directory(Context& context, InodeNumber parent_n
   const bool is_new = name && !name->exists();
   Inode directory = parent;
   if (is_new) {
-    directory = TRY(make_child_inode(context, parent, S_IFDIR | S_IRWXU));
+    directory = TRY(make_child_inode(context, parent, entry_name, S_IFDIR | S_IRWXU));
     directory.record.cache_tree = 0;
     directory.record.set_label({});
   } else if (name) {
@@ -107,7 +108,7 @@ Result<InodeNumber> try_restore_directory(Context& context, InodeNumber parent_n
   const uint16_t parent_tree = name ? parent.record.cache_tree : 0;
   if (!TRY(try_assign_tree(context, directory, parent_tree, is_tree_root, is_independent)))
     return kNoInode;
-  if (name) set_short_name(directory, entry_name);
+  if (name) set_directory_name(directory, entry_name);
   if (is_new) return TRY(insert_child(context, parent, *name, directory)).inode;
   if (std::pair(record.cache_tree, record.is_independent()) != old_state) {
     record.set_flag(kInvalidating);
@@ -134,8 +135,8 @@ Result<InodeNumber> Restorer::create_file(InodeNumber parent, std::string_view n
   joined_->volume.get_evictor().wait_while_throttled({});
   return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
     prefetch_creation(context, parent, name);
-    Inode directory = TRY(load_directory(context, parent));
-    Inode inode = TRY(make_child_inode(context, directory, S_IFREG));
+    Inode directory = TRY(load_parent(context, parent, name));
+    Inode inode = TRY(make_child_inode(context, directory, name, S_IFREG));
     inode.record.cache_tree = 0;  // See remove_size_limit().
     if (!content.empty()) TRY(write_data(context, inode, 0, content, DataLifetime::kOperation));
     prefetch_new_inode(context, inode);
@@ -146,7 +147,7 @@ Result<InodeNumber> Restorer::create_file(InodeNumber parent, std::string_view n
 Result<InodeNumber> Restorer::publish_file(InodeNumber file, InodeNumber parent,
                                            std::string_view name, const Attributes& attributes) {
   return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
-    Inode directory = TRY(load_directory(context, parent));
+    Inode directory = TRY(load_parent(context, parent, name));
     Inode inode = TRY(load_inode(context, file));
     // An unnamed file is an orphan. If the host that had `file` open has expired, a reclaimer has
     // ignored its hazard slot and may have begun to free the file (R9).
@@ -187,8 +188,8 @@ Result<InodeNumber> Restorer::create_node(InodeNumber parent, std::string_view n
   }
   return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
     prefetch_creation(context, parent, name);
-    Inode directory = TRY(load_directory(context, parent));
-    Inode inode = TRY(make_child_inode(context, directory, type));
+    Inode directory = TRY(load_parent(context, parent, name));
+    Inode inode = TRY(make_child_inode(context, directory, name, type));
     if (is_device) inode.record.device = attributes.device;
     if (S_ISLNK(type)) TRY(write_data(context, inode, 0, std::as_bytes(std::span(symlink_target))));
     if (!extended_attributes.empty())
@@ -203,7 +204,7 @@ Result<InodeNumber> Restorer::create_node(InodeNumber parent, std::string_view n
 Result<void> Restorer::link_file(InodeNumber file, InodeNumber parent, std::string_view name) {
   return joined_->volume.run({}, Access::kWrite, [&](Context& context) -> Result<void> {
     Inode inode = TRY(load_inode(context, file));
-    Inode directory = TRY(load_directory(context, parent));
+    Inode directory = TRY(load_parent(context, parent, name));
     if (TRY(find_name(context, directory, name)).inode == file) return {};
     if (inode.is_directory()) return make_error(EPERM);
     if (inode.is_sealed) return make_error(EXDEV);
@@ -216,7 +217,7 @@ Result<void> Restorer::link_file(InodeNumber file, InodeNumber parent, std::stri
     TRY(ignore_size_limit(count_usage_change(context, inode)));
     TRY(store_inode(context, inode));
     TRY(update_change_time(context, inode));
-    const DirectoryShard shard = TRY(enter_shard(context, directory));
+    const DirectoryShard shard = TRY(enter_shard(context, directory, target.name.partition));
     if (target.replaced) TRY(drop_link(context, target.name, *target.replaced));
     return bind_name(context, shard, target.name, inode);
   });
@@ -225,7 +226,7 @@ Result<void> Restorer::link_file(InodeNumber file, InodeNumber parent, std::stri
 Result<bool> Restorer::is_cache_entry(InodeNumber parent, std::string_view name,
                                       const Attributes& attributes) {
   return joined_->volume.run({}, Access::kRead, [&](Context& context) -> Result<bool> {
-    const Inode directory = TRY(load_directory(context, parent));
+    const Inode directory = TRY(load_parent(context, parent, name));
     Inode file;
     file.record.mode = static_cast<uint16_t>(attributes.mode);
     file.record.parent = attributes.publish_directory;

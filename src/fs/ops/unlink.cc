@@ -1,6 +1,7 @@
 // unlink and rmdir.
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/directory/names.h"
+#include "fs/directory/placement.h"
 #include "fs/eviction/eviction_mark.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
@@ -30,11 +31,11 @@ Result<Child> find_removable_child(Context& context, const Inode& directory,
 
 Result<void> unbind_child(Context& context, Inode& directory, Child& child,
                           const PathDirectories& path) {
-  const DirectoryShard shard = TRY(enter_shard(context, directory));
+  const DirectoryShard shard = TRY(enter_shard(context, directory, child.name.partition));
   TRY(release_cache_tree(context, child.inode, directory));
   TRY(drop_link(context, child.name, child.inode));
   TRY(remove_name(context, shard, child.name));
-  return require_unchanged_path(context, path);
+  return require_unchanged_path(context, path, child.name.partition);
 }
 
 // `check_inode` decides whether this kind of removal applies. If it returns false, the attempt
@@ -45,14 +46,14 @@ Result<void> remove_child(Volume& volume, const Caller& caller, InodeNumber pare
                           const Check& check_inode) {
   const auto try_remove = [&](Context& context) -> Result<bool> {
     prefetch_entry(context.txn, {RecordKind::kName, parent, entry_name});
-    Inode directory = TRY(load_directory(context, parent));
+    Inode directory = TRY(load_parent(context, parent, entry_name));
     Child child = TRY(find_removable_child(context, directory, entry_name));
     PathDirectories path;
     if (scope != nullptr &&
         !TRY(is_entry_in_scope(context, child.inode, directory, entry_name, *scope, path))) {
       return make_error(ErrorKind::kPreconditionFailed);
     }
-    refresh_path_guards(context, path);
+    refresh_path_guards(context, path, child.name.partition);
     if (!TRY(check_inode(context, child.inode))) return false;
     TRY(unbind_child(context, directory, child, path));
     return true;
@@ -134,7 +135,7 @@ Result<void> FileSystem::unlink_entry(const Caller& caller, InodeNumber start,
     auto [directory, name] = TRY(find_parent(context, path, start, &directories));
     if (directory.record.cache_tree == 0) return make_error(EXDEV);
     if (name.empty() || is_dot_or_dot_dot(name)) return make_error(EISDIR);
-    refresh_path_guards(context, directories);
+    refresh_path_guards(context, directories, get_name_partition(context.layout, directory, name));
     Child child = TRY(find_removable_child(context, directory, name));
     if (!S_ISREG(child.inode.record.mode))
       return make_error(child.inode.is_directory() ? EISDIR : ENXIO);

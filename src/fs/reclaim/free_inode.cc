@@ -3,6 +3,7 @@
 #include "fs/data/file_data.h"
 #include "fs/directory/listing_pages.h"
 #include "fs/inode/attribute_record.h"
+#include "fs/inode/directory_copies.h"
 
 namespace poolfs {
 namespace {
@@ -24,7 +25,9 @@ Result<bool> free_whiteout(Context& context, const ShardTableEntry& shard) {
   const auto record = TRY(copy_any_listed_record(context, shard.line));
   if (!record) return false;
   const DecodedName name = TRY(decode_name(*record));
-  TableEntry entry = TRY(find_entry(context.txn, TRY(decode_key(*record))));
+  TableEntry entry =
+      TRY(find_entry(context.txn, {RecordKind::kName, name.record.parent, name.name,
+                                   context.layout.get_partition(Heap::kLine, shard.line)}));
   if (!entry.is_present || name.record.inode != kNoInode) {
     return make_corruption_error("the removed directory {} has an entry",
                                  to_integer(name.record.parent));
@@ -56,6 +59,52 @@ Result<bool> free_shards(Context& context, const Inode& directory) {
   return shards.empty();
 }
 
+Result<void> free_lines(Context& context, const Inode& inode) {
+  if (inode.is_distributed())
+    TRY(free_line(context, TRY(decode_copy_state(inode)).header.count_line));
+  return free_line(context, inode.record.line);
+}
+
+Result<void> free_table_entry(Context& context, Inode& inode) {
+  TRY(context.get_allocator().free_record(inode.entry.reference));
+  return remove_entry(context.txn, inode.entry);
+}
+
+// Frees the copies of `directory` outside its home. Returns true if none is left.
+Result<bool> free_further_copies(Context& context, const Inode& directory) {
+  if (!directory.is_distributed()) return true;
+  TRY(fetch_copies(context, directory.record.number));
+  std::pmr::vector<Inode> copies(context.txn.get_arena());
+  for (const PartitionIndex partition : context.layout.get_partitions()) {
+    if (partition == directory.get_partition()) continue;
+    const TableEntry entry =
+        TRY(find_entry(context.txn, {RecordKind::kInode, directory.record.number, {}, partition}));
+    if (entry.is_present) copies.push_back(TRY(decode_inode_entry(context.layout, entry)));
+  }
+  for (const Inode& copy : copies) {
+    context.txn.prefetch(get_inode_word(context.layout, copy, kAccessTimeWord), kWordsPerLine);
+    context.txn.prefetch(TRY(locate_subdirectory_count(context.layout, copy)), kWordsPerLine);
+  }
+  TRY(fetch_shard_tables(context, copies));
+  bool is_finished = true;
+  for (Inode& copy : copies) {
+    if (context.txn.get_write_set_size() > kMaxTransactionWords) return false;
+    if (TRY(free_shards(context, copy))) {
+      TRY(free_lines(context, copy));
+      TRY(free_table_entry(context, copy));
+    } else {
+      is_finished = false;
+    }
+  }
+  return is_finished;
+}
+
+// Returns true if nothing is left.
+Result<bool> free_directory(Context& context, const Inode& directory) {
+  if (!TRY(free_further_copies(context, directory))) return false;
+  return free_shards(context, directory);
+}
+
 // Returns true if nothing is left.
 Result<bool> free_data(Context& context, Inode& inode) {
   inode.record.size = 0;
@@ -66,15 +115,16 @@ Result<bool> free_data(Context& context, Inode& inode) {
 }  // namespace
 
 Result<bool> free_orphan(Context& context, Inode& inode) {
-  if (!TRY(inode.is_directory() ? free_shards(context, inode) : free_data(context, inode))) {
+  if (!TRY(inode.is_directory() ? free_directory(context, inode) : free_data(context, inode))) {
     if (!inode.record.has_flag(kDeleting)) TRY(invalidate_overwrite_guard(context, inode));
     inode.record.set_flag(kDeleting);
-    TRY(store_inode(context, inode));
+    TRY(inode.is_distributed() ? store_copy(context, inode, TRY(decode_copy_state(inode)))
+                               : store_inode(context, inode));
     return false;
   }
   if (inode.record.has_flag(kHasExtendedAttributes))
     TRY(store_extended_attributes(context, inode, {}));
-  TRY(free_line(context, inode.record.line));
+  TRY(free_lines(context, inode));
   if (is_base_inode(inode.record.number)) {
     // Without a whiteout, a stale handle would find the inode in the base image again.
     inode.record = {.number = inode.record.number, .flags = kDeleted, .mode = inode.record.mode};
@@ -82,8 +132,7 @@ Result<bool> free_orphan(Context& context, Inode& inode) {
     return true;
   }
   TRY(set_reclaim_bit(context.txn, inode.entry.slot, false));
-  TRY(context.get_allocator().free_record(inode.entry.reference));
-  TRY(remove_entry(context.txn, inode.entry));
+  TRY(free_table_entry(context, inode));
   return true;
 }
 

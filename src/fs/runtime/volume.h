@@ -7,6 +7,7 @@
 #include "fs/runtime/context.h"
 #include "fs/runtime/membership.h"
 #include "fs/state/content_cache.h"
+#include "fs/state/distributed_directories.h"
 #include "fs/state/held_images.h"
 #include "fs/state/orphan_queue.h"
 #include "fs/state/pending_accesses.h"
@@ -87,6 +88,7 @@ class Volume {
   OrphanQueue& get_orphans() { return orphans_; }
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
   ShardState& get_shard_state(uint32_t line) { return shard_states_.get_state(line); }
+  DistributedDirectories& get_distributed_directories() { return distributed_directories_; }
   SnapshotCache& get_snapshot_cache() { return services_.get_snapshot_cache(); }
   TreeCounters& get_tree_counters() { return tree_counters_; }
   void set_has_budgets(bool has_budgets) { has_budgets_ = has_budgets; }
@@ -186,6 +188,7 @@ class Volume {
   OrphanQueue orphans_;
   PendingAccesses pending_accesses_;
   ShardStates shard_states_;
+  DistributedDirectories distributed_directories_;
   UnpinCounter unpin_counter_;
   TreeCounters tree_counters_;
   std::atomic<bool> has_budgets_ = false;

@@ -59,6 +59,7 @@ Result<void> ImportDirectories::try_add_directory(const ArchiveEntry& entry) {
     result = restore_directory();
   }
   const InodeNumber inode = TRY(std::move(result));
+  if (entry.is_tree_root) TRY(TransferSupport::distribute_path(file_system_, {}, inode));
   const bool is_sealed = TRY(file_system_.get_attributes({}, inode)).is_sealed;
   if (!is_sealed) TRY(restore_attributes(inode, entry));
   const std::lock_guard lock(mutex_);

@@ -39,6 +39,7 @@ class SimulatedMember final : public Pool {
     Result<size_t> execute(std::span<PoolOperation> batch,
                            const std::stop_token& stop_token) override {
       member_.inject_server_fault();
+      server_.count_request();
       server_.wait_until_available(member_.process_);
       std::vector<PoolOffset> offsets;
       for (PoolOperation& operation : batch) {

@@ -22,6 +22,8 @@ class SimulatedServer {
  public:
   SimulatedServer(Simulator& simulator, uint32_t member_index);
 
+  void count_request() { ++request_count_; }
+  uint64_t get_request_count() const { return request_count_; }
   uint32_t get_member_index() const { return member_index_; }
   uint64_t get_size() const {
     return is_partition() ? partitions_.member_size : geometry_.get_member_size(member_index_);
@@ -58,6 +60,7 @@ class SimulatedServer {
   const PartitionMap& partitions_;
   uint32_t member_index_;
   uint64_t run_id_ = 0;
+  uint64_t request_count_ = 0;
   std::chrono::nanoseconds resume_time_{};
 };
 

@@ -1,0 +1,21 @@
+// Turns a local directory into a distributed one.
+#pragma once
+
+#include "fs/inode/inode.h"
+
+namespace poolfs {
+
+// One commit moves the directory's name records to their partitions, so it may have only this many.
+inline constexpr int64_t kMaxMovedNameCount = 16;
+
+// `name` is the current name of `directory`, which the attempt has validated. Changes nothing if
+// `directory` has too many name records, or if a partition is full. The attempt must not load
+// `directory` or look up one of its names afterwards.
+Result<void> distribute_directory(Context& context, Inode& directory, std::string_view name);
+
+// Returns about the number of subdirectories of the distributed `directory`, or `max_count` if it
+// has more.
+Result<int64_t> estimate_subdirectory_count(Context& context, const Inode& directory,
+                                            int64_t max_count);
+
+}  // namespace poolfs

@@ -1,0 +1,30 @@
+// Which partition holds a name, and which copies of the directories an operation on it uses.
+#pragma once
+
+#include "fs/inode/directory_copies.h"
+
+namespace poolfs {
+
+// The partition of `name` if `directory` is distributed. This function is part of the format.
+PartitionIndex hash_name_to_partition(const Layout& layout, InodeNumber directory,
+                                      std::string_view name);
+
+inline PartitionIndex get_name_partition(const Layout& layout, const Inode& directory,
+                                         std::string_view name) {
+  return directory.is_distributed() ? hash_name_to_partition(layout, directory.record.number, name)
+                                    : directory.get_partition();
+}
+
+// Like load_directory(), and prefers the copy in the partition of `name`.
+Result<Inode> load_parent(Context& context, InodeNumber directory, std::string_view name);
+// Like load_directory(), and prefers the copy in the partition in which a walk of `path` probably
+// ends. That is a random one if `path` leads to a distributed directory.
+Result<Inode> load_path_start(Context& context, InodeNumber directory, std::string_view path);
+
+// Returns the distributed subdirectory `name` of `parent` without loading the name record, which
+// may be in another partition. The copy is in the partition of `parent`. Returns nothing unless the
+// host has seen that subdirectory, and it still has this name. Checks the search permission.
+Result<std::optional<Inode>> find_distributed_child(Context& context, const Inode& parent,
+                                                    std::string_view name);
+
+}  // namespace poolfs

@@ -1,0 +1,78 @@
+// Distributes directories that exist already.
+#include "fs/ops/distribute.h"
+
+#include "fs/cache_tree/cache_trees.h"
+#include "fs/directory/ancestors.h"
+#include "fs/directory/distribution.h"
+#include "fs/directory/names.h"
+#include "fs/directory/placement.h"
+#include "fs/transfer_support.h"
+
+namespace poolfs {
+namespace {
+
+bool can_distribute(const Inode& directory) {
+  return !directory.is_distributed() && !directory.is_sealed && !directory.record.is_orphan();
+}
+
+// Distribution only spreads load, so a directory that is gone or lacks space is skipped.
+Result<void> ignore_obstacle(const Result<void>& result) {
+  const int code = result ? 0 : result.error().code;
+  return code == ESTALE || code == ENOENT || code == ENOSPC ? Result<void>() : result;
+}
+
+Result<void> distribute_named_directory(Volume& volume, const Caller& caller, InodeNumber number,
+                                        std::string_view name, bool is_required) {
+  const auto distribute = [&](Context& context) -> Result<void> {
+    Inode directory = TRY(load_directory(context, number));
+    if (!can_distribute(directory)) return {};
+    const Inode parent = TRY(load_parent(context, directory.record.parent, name));
+    // A rename writes the directory's table slot, so the name still holds at the commit (R2).
+    if (TRY(find_name(context, parent, name)).inode != number) return {};
+    if (!is_required && !TRY(should_distribute_child(context, parent, name, /*exists=*/true)))
+      return {};
+    return distribute_directory(context, directory, name);
+  };
+  return ignore_obstacle(volume.run({.stop_token = caller.stop_token}, Access::kWrite, distribute));
+}
+
+}  // namespace
+
+Result<void> distribute_hot_directory(Volume& volume, const Caller& caller, InodeNumber directory,
+                                      std::string_view name) {
+  if (!volume.get_layout().is_partitioned()) return {};
+  return distribute_named_directory(volume, caller, directory, name, /*is_required=*/false);
+}
+
+Result<void> TransferSupport::distribute_path(FileSystem& file_system, const Caller& caller,
+                                              InodeNumber directory) {
+  Volume& volume = *file_system.volume_;
+  if (!volume.get_layout().is_partitioned()) return {};
+  std::vector<InodeRecord> local_directories;
+  const auto find_local_directories = [&](Context& context) -> Result<void> {
+    local_directories.clear();
+    for (const InodeNumber number :
+         TRY(load_ancestors(context, TRY(load_directory(context, directory))))) {
+      const Inode ancestor = TRY(load_inode(context, number));
+      if (can_distribute(ancestor)) local_directories.push_back(ancestor.record);
+    }
+    return {};
+  };
+  const auto distribute_all = [&]() -> Result<void> {
+    TRY(volume.run(caller, Access::kRead, find_local_directories));
+    for (; !local_directories.empty(); local_directories.pop_back()) {
+      const InodeRecord& record = local_directories.back();
+      // A local directory has its name only in its parent.
+      const Listing listing =
+          TRY(file_system.list_directory({.stop_token = caller.stop_token}, record.parent));
+      const auto entry = std::ranges::find(listing.entries, record.number, &DirectoryEntry::inode);
+      if (entry == listing.entries.end()) continue;
+      TRY(distribute_named_directory(volume, caller, record.number, entry->name,
+                                     /*is_required=*/true));
+    }
+    return {};
+  };
+  return ignore_obstacle(distribute_all());
+}
+
+}  // namespace poolfs
