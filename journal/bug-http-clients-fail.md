@@ -19,7 +19,8 @@
 **Ranges need a validator.** Without one, a download that is resumed after a replacement mixes two objects.
 `Last-Modified` has a resolution of a second, and racing PUTs are closer than that. So objects have an `ETag`:
 a hash of the pool's ID, the inode number, which is never reused, and for a mutable file its content version.
-A range of a mutable file fails after any change of that version, since the hashes that protect a whole download do not cover what the client already has.
+A range of a mutable file is [hashed in advance](bug-range-ends-early-on-rename.md).
+`Last-Modified` is sent too, but a date never gives 304 or a range. It would let a proxy guess a lifetime, so reads have `Cache-Control: no-cache`, even for blobs: a proxy's hit would record no use.
 
 A change cannot test an `ETag` atomically, because `PublishCondition` knows only whether the name exists.
 Treating the tag as false would be a wrong answer, so a change that names one of this server's tags gets 400.
@@ -42,4 +43,4 @@ Three earlier pairs had suggested a loss of 7 to 16%.
 
 The daemon grew by 212 MiB in place of 1,529 on a mapped pool, and by 331 in place of 1,994 with a memory server, in one run each.
 `StalledDownloadsTakeLimitedMemoryAndComplete` tests it. A stalled upload still keeps up to 4 MiB of what its client has sent, and a stalled
-download of up to 2 MiB keeps its object. Only the connection limit bounds those.
+download of up to 2 MiB keeps its object. [A later change](transfer-memory.md) bounds those.

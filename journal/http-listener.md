@@ -8,6 +8,8 @@ client's machine needs two, so it wins if its own overhead stays well below one 
 
 ## The library
 
+[An event loop](http-event-loop.md) has since replaced the choice of this section.
+
 Each candidate served 4 KiB from memory. A client connected, sent two GETs and closed, alternating between the servers with
 2 ms pauses. These are the medians of 300 samples in three runs, on loopback at a load average of 28:
 
