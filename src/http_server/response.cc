@@ -44,7 +44,8 @@ void Response::format_head(std::string& output) const {
 }
 
 Response make_text_response(unsigned status, std::string text, std::string_view content_type) {
-  Response response{.status = status, .size = text.size(), .text = std::move(text)};
+  Response response{.status = status, .size = text.size()};
+  response.text = std::move(text);
   response.set_content_type(content_type);
   return response;
 }

@@ -71,8 +71,8 @@ SocketServer::Slot* SocketServer::accept_connection() try {
   std::ignore = loop_.control_descriptor(EPOLL_CTL_MOD, listener_.get(), kListenerEvents, nullptr);
   lock.unlock();
   if (!socket.is_valid()) return nullptr;
-  TlsSession session;
-  if (options_.create_tls_session && !(session = options_.create_tls_session())) return nullptr;
+  TlsSession session = options_.create_tls_session ? options_.create_tls_session() : nullptr;
+  if (options_.create_tls_session && !session) return nullptr;
   Slot* const slot = connections_.add_connection(std::make_unique<Connection>(
       std::move(socket), std::move(session), options_.make_handler, is_accepting_));
   if (slot == nullptr || loop_.control_descriptor(EPOLL_CTL_ADD, slot->connection->get_socket(),

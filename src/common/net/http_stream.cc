@@ -37,8 +37,10 @@ Result<TlsSession> create_client_session(const std::string& host) {
   }();
   TlsSession session(SSL_new(kContext));
   // SSL_set1_host() also accepts an IP address, for which no server name is sent.
-  if (!session || SSL_set1_host(session.get(), host.c_str()) != 1) return make_error(EINVAL, "cannot start TLS for {}", host);
-  if (X509_VERIFY_PARAM_get0_host(SSL_get0_param(session.get()), 0) != nullptr) SSL_set_tlsext_host_name(session.get(), host.c_str());
+  if (!session || SSL_set1_host(session.get(), host.c_str()) != 1)
+    return make_error(EINVAL, "cannot start TLS for {}", host);
+  if (X509_VERIFY_PARAM_get0_host(SSL_get0_param(session.get()), 0) != nullptr)
+    SSL_set_tlsext_host_name(session.get(), host.c_str());
   SSL_set_min_proto_version(session.get(), TLS1_2_VERSION);
   SSL_set_verify(session.get(), SSL_VERIFY_PEER, nullptr);
   SSL_set_connect_state(session.get());
@@ -94,7 +96,8 @@ Result<size_t> Stream::convert_tls_result(int result, size_t size) {
         {});
   }
   if (const long verdict = SSL_get_verify_result(session_.get()); verdict != X509_V_OK)
-    return make_error(EPROTO, "TLS: {}; SSL_CERT_FILE selects the trusted certificates", X509_verify_cert_error_string(verdict));
+    return make_error(EPROTO, "TLS: {}; SSL_CERT_FILE selects the trusted certificates",
+                      X509_verify_cert_error_string(verdict));
   const char* const reason = ERR_reason_error_string(cause);
   return make_error(EPROTO, "TLS: {}", reason != nullptr ? reason : "unknown error");
 }
@@ -116,7 +119,8 @@ Result<size_t> Stream::send_bytes(std::span<const char> first, std::span<const c
     first = second;
   } else if (first.size() < record.size()) {
     second = second.first(std::min(second.size(), record.size() - first.size()));
-    first = {record.data(), std::copy(second.begin(), second.end(), std::copy(first.begin(), first.end(), record.data()))};
+    first = {record.data(), std::copy(second.begin(), second.end(),
+                                      std::copy(first.begin(), first.end(), record.data()))};
   }
   size_t size = 0;
   ERR_clear_error();

@@ -18,8 +18,8 @@ using TlsSession = std::unique_ptr<SSL, TlsSessionDeleter>;
 // Verifies the server's certificate for `host` with OpenSSL's default trust store.
 Result<TlsSession> create_client_session(const std::string& host);
 
-// The bytes of a socket. A transfer returns 0 if it would block, or has reached the socket's timeout.
-// Used by one thread at a time.
+// The bytes of a socket. A transfer returns 0 if it would block, or has reached the socket's
+// timeout. Used by one thread at a time.
 class Stream {
  public:
   // With a `session`, the first transfers also do its handshake.
@@ -28,7 +28,8 @@ class Stream {
   Stream& operator=(const Stream&) = delete;
 
   int get_socket() const { return socket_.get(); }
-  // `events` are edge-triggered ones of epoll. After the first call, input is read only after its event.
+  // `events` are edge-triggered ones of epoll. After the first call, input is read only after its
+  // event.
   void record_events(uint32_t events);
   // Fails with ECONNRESET at the end of the input.
   Result<size_t> receive_bytes(std::span<char> buffer);
