@@ -22,8 +22,13 @@ std::string read_text(const std::array<char, kSize>& text) {
   return {text.data(), strnlen(text.data(), kSize)};
 }
 
+// The reservations of a host take about 50 kB in each partition. Beyond this many pairs of a host
+// and a partition, the first partitions represent all.
+constexpr size_t kMaxSampledHostAreas = 512;
+
 Result<void> add_host_details(ReconnectingConnection& connection, std::span<const HostWords> hosts,
-                              std::span<const OwnerWord> owner_words, HostStatus& status) {
+                              std::span<const OwnerWord> owner_words, uint32_t sampled_count,
+                              HostStatus& status) {
   const Layout& layout = connection.get_layout();
   const HostIndex host{status.index};
   HostInfo info;
@@ -32,10 +37,13 @@ Result<void> add_host_details(ReconnectingConnection& connection, std::span<cons
       PoolOperation::make_read(layout.get_host_info(host), get_writable_bytes(info))};
   for (const OwnerWord& word : owner_words) {
     if (word.get_owner(layout) != host) continue;
-    batch.push_back(PoolOperation::make_load(layout.get_reservation_word(word.worker, 0),
-                                             reservations.emplace_back()));
+    ++status.writer_count;
+    for (const PartitionIndex partition : PartitionSet::make_range(sampled_count)) {
+      const WorkerIndex area = layout.get_worker_area(word.worker, partition);
+      batch.push_back(PoolOperation::make_load(layout.get_reservation_word(area, 0),
+                                               reservations.emplace_back()));
+    }
   }
-  status.writer_count = reservations.size();
   TRY(connection.execute_reads(batch));
   if (info.incarnation != hosts[status.index].get_record().incarnation) info = {};
   status.host_name = read_text(info.host_name);
@@ -47,17 +55,29 @@ Result<void> add_host_details(ReconnectingConnection& connection, std::span<cons
       status.reserved_bytes += uint64_t{kUnitSizes[units.heap]} * std::popcount(units.mask);
     }
   }
+  status.reserved_bytes = status.reserved_bytes * layout.get_partition_count() / sampled_count;
   return {};
 }
 
 Result<void> count_open_files(ReconnectingConnection& connection, std::span<HostStatus> statuses) {
-  for (const PartitionIndex partition : connection.get_layout().get_partitions()) {
+  const Layout& layout = connection.get_layout();
+  for (const PartitionIndex partition : layout.get_partitions()) {
     const auto hosts = TRY(load_partition_hosts(connection, partition));
-    for (HostStatus& status : statuses) {
-      const auto is_selected = [&](uint32_t index) { return index == status.index; };
-      status.open_file_count +=
-          TRY(read_hazard_slots(connection, partition, hosts, is_selected)).size();
+    std::vector<std::vector<InodeNumber>> slots(statuses.size());
+    std::vector<PoolOperation> reads;
+    for (size_t index = 0; index < statuses.size(); ++index) {
+      const uint32_t host_index = statuses[index].index;
+      slots[index].resize(std::min<uint64_t>(hosts[host_index].hazard_count.value,
+                                             layout.get_geometry().hazard_slots_per_host));
+      if (slots[index].empty()) continue;
+      reads.push_back(
+          PoolOperation::make_read(layout.get_hazard_slot(HostIndex{host_index}, 0, partition),
+                                   std::as_writable_bytes(std::span(slots[index]))));
     }
+    TRY(connection.execute_reads(reads));
+    for (size_t index = 0; index < statuses.size(); ++index)
+      statuses[index].open_file_count +=
+          slots[index].size() - std::ranges::count(slots[index], InodeNumber{});
   }
   return {};
 }
@@ -94,6 +114,12 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
   status.max_hosts = geometry.max_hosts;
   status.lease = std::chrono::milliseconds(geometry.lease_milliseconds);
   status.space = TRY(load_space_usage(connection));
+  if (pool_context->layout.is_partitioned()) {
+    status.partition_spaces = TRY(load_partition_spaces(connection));
+    status.space.table_slots.used = 0;
+    for (const SpaceUsage& space : status.partition_spaces)
+      status.space.table_slots.used += space.table_slots.used;
+  }
   status.probe_length_histogram = TRY(sample_table(connection)).probe_length_histogram;
   status.orphan_count = TRY(count_orphans(connection));
   TreeIndexCache index_cache;
@@ -111,11 +137,13 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
       status.attached_image_size += image.block_count * kBlockSize;
   }
 
-  Word clock_word;
-  auto load =
-      PoolOperation::make_load(ClockWord::get_address(pool_context->layout), {&clock_word, 1});
-  TRY(connection.execute_reads({&load, 1}));
-  status.time = ClockWord::decode(clock_word.value).time;
+  for (const PartitionIndex partition : pool_context->layout.get_partitions()) {
+    Word clock_word;
+    auto load = PoolOperation::make_load(ClockWord::get_address(pool_context->layout, partition),
+                                         {&clock_word, 1});
+    TRY(connection.execute_reads({&load, 1}));
+    status.time = std::max(status.time, ClockWord::decode(clock_word.value).time);
+  }
 
   const auto hosts = TRY(load_host_table(connection));
   const auto heartbeats = TRY(load_heartbeats(connection));
@@ -132,7 +160,11 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
     const auto heartbeat = Heartbeat::decode(heartbeats[index]);
     host.heartbeat_time = heartbeat.wall_time;
     host.clock_skew = std::chrono::nanoseconds(heartbeat.get_skew());
-    TRY(add_host_details(connection, hosts, owner_words, host));
+  }
+  for (HostStatus& host : status.hosts) {
+    const size_t sampled_count = std::clamp<size_t>(kMaxSampledHostAreas / status.hosts.size(), 1,
+                                                    pool_context->layout.get_partition_count());
+    TRY(add_host_details(connection, hosts, owner_words, sampled_count, host));
   }
   TRY(count_open_files(connection, status.hosts));
   return status;

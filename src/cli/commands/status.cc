@@ -66,13 +66,23 @@ size_t get_max_probe_length(const std::vector<uint64_t>& histogram) {
   return length;
 }
 
-void print_json_status(const std::string& location, const PoolStatus& status,
-                       std::span<const MemberReport> members) {
-  nlohmann::ordered_json space;
+nlohmann::ordered_json make_space_json(const SpaceUsage& space) {
+  nlohmann::ordered_json result;
   for (const SpaceResource& resource : kSpaceResources) {
-    const Usage& usage = status.space.*resource.usage;
-    space[resource.name] = {{"capacity", usage.capacity}, {"used", usage.used}};
+    const Usage& usage = space.*resource.usage;
+    result[resource.name] = {{"capacity", usage.capacity}, {"used", usage.used}};
   }
+  return result;
+}
+
+// Of the member of a partition: its address, or those of its two replicas.
+std::string get_server_list(const ServerStatus& server) {
+  return server.url.substr(kTcpScheme.size());
+}
+
+void print_json_status(const std::string& location, const PoolStatus& status,
+                       std::span<const ServerStatus> servers,
+                       std::span<const MemberReport> members) {
   auto hosts = nlohmann::ordered_json::array();
   for (const HostStatus& host : status.hosts) {
     hosts.push_back({{"index", host.index},
@@ -101,7 +111,7 @@ void print_json_status(const std::string& location, const PoolStatus& status,
        {"max_hosts", status.max_hosts},
        {"lease_seconds", std::chrono::duration<double>(status.lease).count()},
        {"pool_time_seconds", static_cast<double>(status.time) / 1e9},
-       {"space", space},
+       {"space", make_space_json(status.space)},
        {"probe_length",
         {{"mean", get_mean_probe_length(status.probe_length_histogram)},
          {"max", get_max_probe_length(status.probe_length_histogram)},
@@ -111,6 +121,11 @@ void print_json_status(const std::string& location, const PoolStatus& status,
         {{"count", status.attached_image_count}, {"size", status.attached_image_size}}},
        {"cache_trees", make_cache_trees_json(status.cache_trees)},
        {"hosts", hosts}});
+  for (size_t index = 0; index < status.partition_spaces.size(); ++index) {
+    report["partitions"].push_back({{"index", index},
+                                    {"servers", get_server_list(servers[index])},
+                                    {"space", make_space_json(status.partition_spaces[index])}});
+  }
   if (!members.empty()) report["members"] = make_members_json(members);
   print_json_line(report);
 }
@@ -142,6 +157,20 @@ void print_host_table(const PoolStatus& status) {
         "all hosts\n",
         host.index, escape_control_characters(host.host_name), std::abs(skew),
         skew > 0 ? "ahead of" : "behind");
+  }
+}
+
+void print_partition_table(std::span<const SpaceUsage> spaces,
+                           std::span<const ServerStatus> servers) {
+  if (spaces.empty()) return;
+  fmt::print("\nPARTITION");
+  for (const SpaceResource& resource : kSpaceResources) fmt::print("  {:>13}", resource.name);
+  fmt::print("  SERVERS\n");
+  for (size_t index = 0; index < spaces.size(); ++index) {
+    fmt::print("{:>9}", index);
+    for (const SpaceResource& resource : kSpaceResources)
+      fmt::print("  {:>12.1f}%", get_used_percent(spaces[index].*resource.usage));
+    fmt::print("  {}\n", escape_control_characters(get_server_list(servers[index])));
   }
 }
 
@@ -199,11 +228,12 @@ Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
     if (arguments.should_watch) std::fputs(isatty(STDOUT_FILENO) ? "\033[H\033[J" : "\n", stdout);
     if (status) {
       print_text_status(location, *status);
+      print_partition_table(status->partition_spaces, pool->get_server_statuses());
       tree_table.print_trees(status->cache_trees);
     }
     print_member_table(members);
   } else if (status) {
-    print_json_status(location, *status, members);
+    print_json_status(location, *status, pool->get_server_statuses(), members);
   } else if (!members.empty()) {
     print_json_line({{"pool", location}, {"members", make_members_json(members)}});
   }

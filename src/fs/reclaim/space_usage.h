@@ -9,9 +9,11 @@ struct TableSample {
   std::vector<uint64_t> probe_length_histogram;
 };
 
-// Keys are spread evenly, so the first buckets represent the table.
-Result<TableSample> sample_table(ReconnectingConnection& connection);
+// The keys of a partition are spread evenly, so its first buckets represent its table.
+Result<TableSample> sample_table(ReconnectingConnection& connection, PartitionIndex partition = {});
 // Takes time in proportion to the number of workers, whatever the pool's size.
 Result<SpaceUsage> load_space_usage(ReconnectingConnection& connection);
+// The same for each partition.
+Result<std::vector<SpaceUsage>> load_partition_spaces(ReconnectingConnection& connection);
 
 }  // namespace poolfs
