@@ -32,6 +32,7 @@ END
     'PRUNE_OPTIONS=--min-free 10%' >/etc/poolfs/dax.conf
   printf '%s\n' POOL_FILE=/dev/shm/served LISTEN=127.0.0.1:7468 POOL=tcp://127.0.0.1:7468 \
     MOUNTPOINT=/mnt/unit-tcp {SERVE,MOUNT}'_OPTIONS=--token-file /etc/poolfs/token' \
+    HTTP_LISTEN=127.0.0.1:7480 'GATEWAY_OPTIONS=--token-file /etc/poolfs/gateway-token --allow-other' \
     >/etc/poolfs/tcp.conf
   # Three instances stand for three machines.
   local index machines=127.0.0.1:7500,127.0.0.1:7510,127.0.0.1:7520
@@ -43,12 +44,15 @@ END
   done
   echo POOL=/dev/dax1.0 >/etc/poolfs/reserved.conf
   install -m 600 /proc/sys/kernel/random/uuid /etc/poolfs/token
+  install -m 600 -o nobody /etc/poolfs/{,gateway-}token
 
   cd /etc/systemd/system || return
   # A line of /etc/fstab is tried once, and expects a running server.
   printf '%s\n' '[Service]' Type=oneshot \
     "ExecStart=bash -c 'until ss -Hltn sport 7468 | grep -q .; do sleep 1; done'" \
     '[Install]' WantedBy=multi-user.target >listener.service
+  mkdir poolfs-gateway@tcp.service.d
+  printf '%s\n' '[Service]' User=nobody DevicePolicy=closed >poolfs-gateway@tcp.service.d/user.conf
   # The first attempt of each boot fails.
   mkdir poolfs-mount@dax.service.d
   printf '%s\n' '[Service]' "ExecStartPre=sh -c '! mkdir /run/first-attempt'" \
@@ -67,7 +71,7 @@ install_files() {
   write_configuration
   poolfs mkfs /dev/shm/pool --size 64M >/dev/null
   poolfs mkfs /dev/shm/served --size 64M >/dev/null
-  systemctl --quiet --root / enable poolfs-{mount@dax,prune@dax,server@tcp,mount@tcp} listener \
+  systemctl --quiet --root / enable poolfs-{mount@dax,prune@dax,server@tcp,mount@tcp,gateway@tcp} listener \
     poolfs-{replica@machine{0,1,2},mount@machine0} remote-fs.target
   # These would traverse the host's files, which is slow.
   systemctl --quiet --root / mask {getty,timers}.target ldconfig \
@@ -98,12 +102,14 @@ get_main_pid() { systemctl show --value --property MainPID "$1"; }
 has_host_count() { poolfs status "$device" --json | jq --exit-status ".hosts | length == $1"; }
 is_pool_mounted() { findmnt --types fuse.poolfs "$1" && stat --file-system "$1"; }
 has_new_main_pid() { [[ $(get_main_pid "$1") != @(0|"$2") ]]; }
+request_gateway() { curl --silent --fail "http://127.0.0.1:7480/$1" "${@:2}"; }
 
 # check_boot BOOT_COUNT
 check_boot() {
   local mount_point
   for mount_point in "${mount_points[@]}"; do wait_until is_pool_mounted "$mount_point"; done
   wait_until systemctl is-active poolfs-prune@dax
+  wait_until request_gateway readyz
   echo "$1" >>/mnt/unit-dax/boots
   assert_success test "$(</mnt/fstab-dax/boots)" = "$(seq "$1")"
   echo "$1" >/mnt/unit-tcp/boot
@@ -190,12 +196,31 @@ check_reload() {
   new_pid=$(get_main_pid poolfs-mount@tcp)
   echo content >/mnt/container/file
   umount /mnt/container
+  # The mount namespace of udevd has a copy of the old mount, which a reload does not replace.
+  assert_success systemctl restart systemd-udevd
   wait_until test ! -e "/proc/$old_pid"
   assert_success test "$(get_main_pid poolfs-mount@tcp)" = "$new_pid"
   assert_success test "$(</mnt/unit-tcp/job/file)" = content
   kill -KILL "$new_pid"
   wait_until has_new_main_pid poolfs-mount@tcp "$new_pid"
   wait_until is_pool_mounted /mnt/unit-tcp
+}
+
+# The gateway runs as nobody, without /dev/fuse.
+check_gateway() {
+  local token gateway_pid
+  poolfs cache create /mnt/unit-tcp/cache
+  token=$(poolfs token create tcp://127.0.0.1:7468 --token-file /etc/poolfs/token ci --tree cache --access write)
+  assert_success request_gateway cache/entry --oauth2-bearer "$token" --upload-file /etc/fstab
+  gateway_pid=$(get_main_pid poolfs-gateway@tcp)
+  kill -KILL "$gateway_pid"
+  wait_until has_new_main_pid poolfs-gateway@tcp "$gateway_pid"
+  wait_until request_gateway readyz
+  assert_success test "$(request_gateway cache/entry --oauth2-bearer "$token")" = "$(</etc/fstab)"
+  assert_success test "$(request_gateway cache/entry --write-out '%{http_code}')" = 401
+  assert_success systemctl stop poolfs-gateway@tcp
+  assert_success test "$(systemctl show --value --property Result poolfs-gateway@tcp)" = success
+  assert_success systemctl start poolfs-gateway@tcp
 }
 
 check_unmounted_pool() {
