@@ -40,6 +40,7 @@ Result<std::pmr::vector<TableEntry>> find_new_entries(Context& context, const In
 }  // namespace
 
 Result<void> fetch_copies(Context& context, InodeNumber directory) {
+  if (!context.volume.is_remote()) return {};  // mkfs maps the members.
   std::pmr::vector<EntryKey> keys(context.txn.get_arena());
   for (const PartitionIndex partition : context.layout.get_partitions()) {
     const EntryKey key = make_copy_key(directory, partition);
