@@ -6,6 +6,7 @@
 #include "frontend/access/access_services.h"
 #include "frontend/grpc/server.h"
 #include "frontend/http/server.h"
+#include "fs/mount_support.h"
 #include "metrics/mount_monitor.h"
 
 namespace poolfs {
@@ -56,7 +57,8 @@ Result<void> run_gateway(const std::string& pool_location, const PoolOptions& po
       TRY(FileSystem::join(TRY(open_pool(pool_location, pool_options)),
                            {.content_cache_size = options.content_cache_size}));
   const auto monitor =
-      TRY(MountMonitor::start(*file_system, mount_latencies, options.metrics_address));
+      TRY(MountMonitor::start(*file_system, mount_latencies, options.metrics_address,
+                              MountSupport::get_space_sample_cost(*file_system)));
   monitor->add_metric_sources(statistics.make_metric_sources());
   TRY(monitor->set_description(
       fmt::format("gateway on {}, version {}",

@@ -6,6 +6,7 @@
 #include "daemon/daemon_process.h"
 #include "daemon/predecessor.h"
 #include "daemon/propagation_barrier.h"
+#include "fs/mount_support.h"
 
 namespace poolfs {
 namespace {
@@ -88,7 +89,8 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
     TRY(predecessor->check_same_pool(*file_system_, TRY(read_pool_status(pool)), pool_location));
   const Attributes root = TRY(file_system_->get_attributes({}, kRootInode));
   token_poller_ = TRY(access_->start_polling(*file_system_));
-  monitor_ = TRY(MountMonitor::start(*file_system_, latencies_, options_.metrics_address));
+  monitor_ = TRY(MountMonitor::start(*file_system_, latencies_, options_.metrics_address,
+                                     MountSupport::get_space_sample_cost(*file_system_)));
   TRY(start_fuse_session(root));
   const std::string& transport = session_->get_transport_description();
   // The transport comes first, since the pool keeps only the start of a long description.

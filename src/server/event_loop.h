@@ -16,8 +16,9 @@ namespace poolfs {
 
 struct HandshakeLimits {
   std::chrono::milliseconds timeout = std::chrono::seconds(10);
-  // For each thread. One more unauthenticated connection closes the oldest.
-  size_t max_pending_count = 256;
+  // One more unauthenticated connection closes the oldest. A server divides this count among its
+  // threads. The default admits the most hosts of a pool, which may all join at once.
+  size_t max_pending_count = 2048;
 };
 
 struct AcceptedSocket {

@@ -130,8 +130,10 @@ Result<void> MemoryServer::start_threads(const ServerOptions& options) {
           : std::max(std::min(std::thread::hardware_concurrency(), kMaxDefaultThreadCount) /
                          options.primary_count,
                      1U);
+  HandshakeLimits limits = options.handshake_limits;
+  limits.max_pending_count = (limits.max_pending_count + thread_count - 1) / thread_count;
   while (event_loops_.size() < thread_count) {
-    event_loops_.push_back(TRY(EventLoop::start(context_, options.handshake_limits)));
+    event_loops_.push_back(TRY(EventLoop::start(context_, limits)));
   }
   acceptor_ = std::jthread(std::bind_front(&MemoryServer::accept_connections, this),
                            !options.token_file.empty());

@@ -179,6 +179,15 @@ TEST_F(ServerTest, UnfinishedHandshakesAreLimitedInNumber) {
   EXPECT_OK(authenticated.exchange_frames(make_request([](FrameWriter&) {}), kPositionSize, {}));
 }
 
+TEST_F(ServerTest, HandshakesOfManyHostsMayOverlap) {
+  options_.handshake_limits.timeout = std::chrono::hours(1);
+  restart_server();
+  std::vector<ClientSocket> clients;
+  while (clients.size() < 300) clients.push_back(connect_raw_socket(server_->get_address()));
+  expect_service();
+  EXPECT_OK(clients.front().authenticate(REQUIRE(load_token_key({})), {1, 7}, {}));
+}
+
 TEST_F(ServerTest, UnfinishedHandshakeTimesOut) {
   options_.handshake_limits.timeout = std::chrono::milliseconds(50);
   restart_server();
