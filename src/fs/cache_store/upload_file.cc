@@ -28,7 +28,7 @@ FileLock make_announcement(uint64_t key, LockType type, InodeNumber inode = kNoI
 
 bool UploadFile::should_share() const {
   const uint64_t heap_size =
-      access_.file_system.volume_->get_layout().get_capacity(Heap::kData) * kBlockSize;
+      access_.file_system.volume_->get_layout().get_partition_capacity(Heap::kData) * kBlockSize;
   return !has_signature() &&
          declared_size_.value_or(UINT64_MAX) >= heap_size / kMinSharedSizeDivisor;
 }

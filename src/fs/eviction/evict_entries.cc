@@ -7,6 +7,7 @@
 #include "fs/directory/placement.h"
 #include "fs/eviction/eviction_mark.h"
 #include "fs/reclaim/reclaim.h"
+#include "fs/state/partition_groups.h"
 #include "fs/usage/tree_records.h"
 #include "host/worker/removal_log.h"
 #include "txn/read_cache/recent_word.h"
@@ -32,13 +33,6 @@ struct GroupResult {
   uint64_t age_milliseconds = 0;
   std::vector<SlotIndex> orphans;
 };
-
-PartitionIndex get_name_partition(const Layout& layout, const EvictionCandidate& candidate) {
-  // The walk may have read a torn name.
-  return layout.get_partition(
-      Heap::kPage,
-      std::min<uint64_t>(candidate.listing_page, layout.get_unit_count(Heap::kPage) - 1));
-}
 
 // Sends the refreshes, and looks up `keys`. It reads nothing into the read set, so it meets no
 // conflict.
@@ -85,13 +79,12 @@ Result<void> fetch_mark_hints(Transaction& txn, Group group) {
 // Lets a remote host build the transaction of `group` from cached words, after about three batches.
 Result<void> fetch_group_hints(Transaction& txn, Group group) {
   const Layout& layout = txn.get_layout();
-  const WorkerIndex worker =
-      txn.get_worker_area(layout.get_partition(Heap::kPage, group.front()->listing_page));
+  const WorkerIndex worker = txn.get_worker_area(group.front()->name_partition);
   std::vector<EntryKey> keys;
   std::set<DirectoryKey> directories;
   std::set<uint32_t> pages;
   for (const EvictionCandidate* candidate : group) {
-    const PartitionIndex partition = get_name_partition(layout, *candidate);
+    const PartitionIndex partition = candidate->name_partition;
     keys.push_back({RecordKind::kName, candidate->directory, candidate->name, partition});
     directories.insert({{candidate->directory, partition}, {candidate->parent, partition}});
     pages.insert(candidate->listing_page);
@@ -219,8 +212,8 @@ class GroupRemoval {
     std::optional<DirectoryShard> shard;
   };
 
-  DirectoryKey get_key(const EvictionCandidate& candidate) const {
-    return {candidate.directory, get_name_partition(context_.layout, candidate)};
+  static DirectoryKey get_key(const EvictionCandidate& candidate) {
+    return {candidate.directory, candidate.name_partition};
   }
 
   // Without this, enter_shard() would take two round trips for each directory.
@@ -308,7 +301,7 @@ Result<void> free_orphans(Volume& volume, const std::stop_token& stop_token,
 
 void sort_by_location(std::span<EvictionCandidate> candidates) {
   std::ranges::sort(candidates, {}, [](const EvictionCandidate& candidate) {
-    return std::pair(candidate.directory, candidate.listing_page);
+    return std::tuple(candidate.name_partition, candidate.directory, candidate.listing_page);
   });
 }
 
@@ -332,15 +325,18 @@ Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop
   const auto remove_group = [&](Context& context, Group group) {
     return GroupRemoval(context, tree, marks).remove_group(group);
   };
-  TRY(run_groups(volume, stop_token, writer, files, fetch_group_hints, remove_group,
-                 [&](const GroupResult& result) {
-                   total.usage = total.usage + result.usage;
-                   claim.add_usage(result.tree_change);
-                   std::ranges::copy(result.orphans, std::back_inserter(orphans));
-                   counts[kCacheEvictions] += result.usage.file_count;
-                   counts[kCacheEvictedBytes] += result.usage.block_count * kBlockSize;
-                   counts[kCacheEvictionAge] += result.age_milliseconds;
-                 }));
+  const auto count_result = [&](const GroupResult& result) {
+    total.usage = total.usage + result.usage;
+    claim.add_usage(result.tree_change);
+    std::ranges::copy(result.orphans, std::back_inserter(orphans));
+    counts[kCacheEvictions] += result.usage.file_count;
+    counts[kCacheEvictedBytes] += result.usage.block_count * kBlockSize;
+    counts[kCacheEvictionAge] += result.age_milliseconds;
+  };
+  for (const Group group : group_by_partition(std::span(files), files.size(),
+                                              std::mem_fn(&EvictionCandidate::name_partition)))
+    TRY(run_groups(volume, stop_token, writer, group, fetch_group_hints, remove_group,
+                   count_result));
   TRY(free_orphans(volume, stop_token, writer, std::move(orphans)));
   return total;
 }

@@ -17,8 +17,8 @@ constexpr nanoseconds kEventReportDelay = 1s;  // For a host that only reads.
 // files or of files that are no cache entries.
 constexpr nanoseconds kRetryInterval = 2s;
 constexpr nanoseconds kHostCountInterval = 10s;
-// Polling the free space loads one line for each worker, so the interval grows with their number.
-constexpr nanoseconds kPollIntervalPerWorker = 250us;
+// Polling the free space loads every line of usage words, so the interval grows with their number.
+constexpr nanoseconds kPollIntervalPerLine = 250us;
 constexpr nanoseconds kMinPollInterval = 50ms;
 constexpr nanoseconds kRecountTimePerCall = 100ms;
 // A requested recount follows the previous one after this time, which is about 100 times its cost
@@ -53,6 +53,11 @@ TreeUsage compute_claim(const TreeUsage& total, const TreeUsage& excess, const T
       .clamp_counts({}, max_claim);
 }
 
+uint32_t get_usage_line_count(const Layout& layout) {
+  return layout.is_partitioned() ? kUsageLineCount * layout.get_partition_count()
+                                 : layout.get_worker_count();
+}
+
 bool is_recount_due(const CacheUsageRecord& state, Timestamp now) {
   return state.recount_time > now ||
          state.recount_time <= now - state.usage.file_count * kRecountIntervalPerFile.count();
@@ -74,7 +79,7 @@ Result<std::vector<CacheTree>> Evictor::load_trees(const std::stop_token& stop_t
     return load_cache_trees(lease.worker.txn, cache);
   }));
   lock.lock();
-  if (cache.word != index_cache_.word) idle_walkers_.clear();
+  if (cache.word != index_cache_.word) sampler_.forget_trees();
   index_cache_ = std::move(cache);
   return trees;
 }
@@ -271,7 +276,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   volume_.set_has_budgets(can_evict);
   if (is_scheduled) TRY(schedule_next_round(stop_token, can_evict));
   const nanoseconds poll_interval =
-      is_scheduled ? std::max(kPollIntervalPerWorker * layout.get_worker_count(), kMinPollInterval)
+      is_scheduled ? std::max(kPollIntervalPerLine * get_usage_line_count(layout), kMinPollInterval)
                    : nanoseconds();
   const TreeUsage pressure_limit =
       can_evict ? TRY(update_pressure_limit(stop_token, trees, poll_interval)) : kUnlimitedUsage;

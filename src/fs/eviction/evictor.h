@@ -22,6 +22,7 @@
 #include <mutex>
 
 #include "fs/eviction/evict_entries.h"
+#include "fs/eviction/tree_sampler.h"
 #include "fs/eviction/tree_usage.h"
 #include "fs/eviction/tree_walker.h"
 #include "fs/eviction/write_throttle.h"
@@ -37,6 +38,12 @@ inline constexpr uint32_t kMinEvictionsPerSample = 64;
 enum class EvictionScope {
   kUnprotectedTrees,  // The largest, if it exceeds compute_protected_usage().
   kOwnTree,           // That of the operation, and then any that is more than twice as large.
+};
+
+// What an operation has found exhausted.
+struct SpaceShortage {
+  bool lacks_blocks = false;
+  PartitionSet partitions;
 };
 
 // Thread-safe.
@@ -56,8 +63,8 @@ class Evictor {
   // For an operation that has found `writer` out of space: evicts up to `file_count`
   // entries into its reservation. Returns false if there are none.
   Result<bool> evict_for_operation(const std::stop_token& stop_token, const WorkerLease& writer,
-                                   SpaceConsumer consumer, EvictionScope scope, bool lacks_blocks,
-                                   size_t file_count);
+                                   SpaceConsumer consumer, EvictionScope scope,
+                                   SpaceShortage shortage, size_t file_count);
   Result<std::vector<CacheTree>> load_trees(const std::stop_token& stop_token);
 
  private:
@@ -98,6 +105,10 @@ class Evictor {
     const WorkerLease& writer;
     int64_t TreeUsage::*scarce_count;
     size_t file_count;
+    SpaceShortage shortage;
+
+    // False if evicting `candidate` frees nothing that the operation lacks.
+    bool is_useful(const EvictionCandidate& candidate) const;
   };
 
   // Returns what is left of `claim` to the unreported usage.
@@ -132,7 +143,8 @@ class Evictor {
   // Evicts from one sample, and returns what it has evicted of `report.claim`.
   Result<TreeUsage> evict_claim(const std::stop_token& stop_token, const CacheTree& tree,
                                 const TreeUsage& limit, const Report& report, size_t thread_count);
-  Result<TreeSample> take_sample(Worker& worker, const CacheTree& tree, size_t eviction_count);
+  // Returns the partition that is too full to wait for the eviction of old entries elsewhere.
+  Result<PartitionSet> find_overfull_partition(ReconnectingConnection& connection);
   Result<Recount> start_recount(const std::stop_token& stop_token, uint16_t index);
   Result<void> continue_recount(const std::stop_token& stop_token);
   // Returns true once it has stored the result.
@@ -145,9 +157,10 @@ class Evictor {
   Volume& volume_;
   WriteThrottle throttle_;
 
-  std::mutex mutex_;  // Guards the next three members, and is never held during a batch.
+  TreeSampler sampler_{volume_};
+
+  std::mutex mutex_;  // Guards the next two members, and is never held during a batch.
   TreeIndexCache index_cache_;
-  std::map<InodeNumber, TreeWalker> idle_walkers_;  // By root.
   std::vector<uint16_t> unverified_trees_;  // Counted by recount_tree() since the latest round.
 
   std::atomic<bool> is_running_ = false;  // Guards the remaining members.

@@ -7,6 +7,7 @@
 #include "fs/inode/inode.h"
 #include "fs/runtime/volume.h"
 #include "fs/state/orphan_slots.h"
+#include "fs/state/partition_groups.h"
 #include "fs/usage/pressure.h"
 #include "txn/read_cache/recent_word.h"
 
@@ -15,12 +16,22 @@ namespace {
 
 constexpr size_t kCandidatesPerEviction = 6;
 constexpr size_t kMaxEvictionsPerSample = 1024;
-constexpr size_t kEvictionsPerHazardScan = 64;
+// A scan of the hazard slots costs about 160 bytes for each host, so its share of the evictions
+// grows with the host count.
+constexpr size_t kMinEvictionsPerHazardScan = 64;
+constexpr size_t kHostsPerEviction = 4;
+// Under pressure, the pool as a whole is 90% full.
+constexpr uint64_t kMaxPartitionPercent = 94;
 // An operation's step in a tree with fewer entries shrinks in proportion, since every writer of
 // every host may take one at the same time.
 constexpr size_t kFullStepEntryCount = 4096;
 // Other hosts may have taken all the oldest candidates of a sample.
 constexpr int kMaxFailedSampleCount = 3;
+
+size_t count_candidates(size_t eviction_count) {
+  return kCandidatesPerEviction *
+         std::clamp<size_t>(eviction_count, kMinEvictionsPerSample, kMaxEvictionsPerSample);
+}
 
 // Returns the length of the shortest prefix of `candidates` that covers `target`.
 size_t count_needed_candidates(std::span<const EvictionCandidate> candidates, TreeUsage target) {
@@ -36,7 +47,7 @@ size_t count_needed_candidates(std::span<const EvictionCandidate> candidates, Tr
 // gone gets no substitute: the host that evicted it is probably evicting the next ones too.
 Result<TreeUsage> evict_oldest_candidates(
     TreeSample& sample, const TreeUsage& target,
-    const std::function<Result<EvictionResult>(std::span<const EvictionCandidate>)>& evict_part) {
+    const std::function<Result<EvictionResult>(std::span<EvictionCandidate>)>& evict_part) {
   std::span<EvictionCandidate> remainder = sample.candidates;
   size_t max_count =
       sample.is_complete ? remainder.size() : divide_up(remainder.size(), kCandidatesPerEviction);
@@ -54,15 +65,19 @@ Result<TreeUsage> evict_oldest_candidates(
 
 Result<EvictionResult> evict_in_parallel(Volume& volume, const std::stop_token& stop_token,
                                          const CacheTreeRecord& tree,
-                                         std::span<const EvictionCandidate> candidates,
+                                         std::span<EvictionCandidate> candidates,
                                          size_t thread_count, AtomicTreeUsage& claim) {
-  std::vector<EvictionResult> results(divide_up(candidates.size(), kEvictionsPerHazardScan));
+  const size_t part_size = std::max(kMinEvictionsPerHazardScan,
+                                    volume.get_membership().get_host_count() / kHostsPerEviction);
+  const auto parts =
+      group_by_partition(candidates, part_size, [&](const EvictionCandidate& candidate) {
+        return volume.get_layout().get_home_partition(candidate.inode);
+      });
+  std::vector<EvictionResult> results(parts.size());
   TRY(run_parallel_tasks(results.size(), thread_count, [&](size_t index) -> Result<void> {
-    const auto remainder = candidates.subspan(index * kEvictionsPerHazardScan);
-    const auto part = remainder.first(std::min(remainder.size(), kEvictionsPerHazardScan));
     results[index] = TRY(
         volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token, [&](const auto& writer) {
-          return evict_entries(volume, stop_token, writer, tree, part, claim);
+          return evict_entries(volume, stop_token, writer, tree, parts[index], claim);
         }));
     return {};
   }));
@@ -97,18 +112,27 @@ Result<TreeUsage> load_orphan_usage(Worker& worker, uint16_t tree) {
 
 }  // namespace
 
-Result<TreeSample> Evictor::take_sample(Worker& worker, const CacheTree& tree,
-                                        size_t eviction_count) {
-  std::unique_lock lock(mutex_);
-  auto node = idle_walkers_.extract(tree.record.root);
-  lock.unlock();
-  TreeWalker walker = node ? std::move(node.mapped()) : TreeWalker(volume_, tree.record);
-  eviction_count =
-      std::clamp<size_t>(eviction_count, kMinEvictionsPerSample, kMaxEvictionsPerSample);
-  TreeSample sample = TRY(walker.take_sample(worker, kCandidatesPerEviction * eviction_count));
-  lock.lock();
-  idle_walkers_.insert_or_assign(tree.record.root, std::move(walker));
-  return sample;
+bool Evictor::OperationStep::is_useful(const EvictionCandidate& candidate) const {
+  const Layout& layout = writer.worker.connection.get_layout();
+  return shortage.partitions.contains(layout.get_home_partition(candidate.inode)) ||
+         (!shortage.lacks_blocks && shortage.partitions.contains(candidate.name_partition));
+}
+
+Result<PartitionSet> Evictor::find_overfull_partition(ReconnectingConnection& connection) {
+  const Layout& layout = volume_.get_layout();
+  if (!layout.is_partitioned() ||
+      volume_.get_tree_counters().get_pressure_block_limit() == kUnlimitedUsage.block_count) {
+    return PartitionSet{};
+  }
+  const auto usages = TRY(load_partition_usage(connection, layout.get_partitions()));
+  std::vector<PartitionIndex> partitions;
+  for (const PartitionIndex partition : layout.get_partitions()) {
+    const Usage& usage = usages[to_integer(partition)][Heap::kData];
+    if (usage.used * 100 > usage.capacity * kMaxPartitionPercent) partitions.push_back(partition);
+  }
+  // The choice is random, since other hosts decide at the same time.
+  if (partitions.empty()) return PartitionSet{};
+  return PartitionSet::make(partitions[connection.generate_random() % partitions.size()]);
 }
 
 Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const CacheTree& tree,
@@ -126,9 +150,11 @@ Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const 
   const auto evict_sample = [&]() -> Result<TreeUsage> {
     const TreeUsage written_usage =
         volume_.get_tree_counters().get_entry(tree.get_index()).get_usage();
-    TreeSample sample =
-        TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const auto& lease) {
-          return take_sample(lease.worker, tree, eviction_count);
+    TreeSample sample = TRY(volume_.run_with_worker(
+        WorkerKind::kReader, stop_token, [&](const auto& lease) -> Result<TreeSample> {
+          return sampler_.take_sample(lease.worker, tree.record,
+                                      {count_candidates(eviction_count), usage.file_count,
+                                       TRY(find_overfull_partition(lease.worker.connection))});
         }));
     const TreeUsage target =
         sample.is_complete ? (sample.usage - limit).clamp_counts({}, report.claim) : report.claim;
@@ -205,7 +231,8 @@ Result<bool> Evictor::evict_any_entry(const OperationStep& step, const CacheTree
   while (!walker.is_finished()) {
     if (step.stop_token.stop_requested()) return make_error(EINTR);
     TreeSample sample = TRY(walker.count_next_files(step.writer.worker));
-    std::ranges::move(sample.candidates, std::back_inserter(candidates));
+    std::ranges::copy_if(sample.candidates, std::back_inserter(candidates),
+                         std::bind_front(&OperationStep::is_useful, step));
     if (candidates.size() < kMinEvictionsPerSample && !walker.is_finished()) continue;
     std::ranges::sort(candidates, {}, &EvictionCandidate::last_use_time);
     for (size_t start = 0; start < candidates.size(); start = 2 * start + 1) {
@@ -222,7 +249,11 @@ Result<bool> Evictor::evict_from_tree(const OperationStep& step, const CacheTree
                                       std::optional<int64_t> protected_size) {
   using Candidates = std::span<const EvictionCandidate>;
   for (int failed_count = 0; failed_count < kMaxFailedSampleCount; ++failed_count) {
-    TreeSample sample = TRY(take_sample(step.writer.worker, tree, step.file_count));
+    TreeSample sample =
+        TRY(sampler_.take_sample(step.writer.worker, tree.record,
+                                 {count_candidates(step.file_count),
+                                  get_known_usage(tree).file_count, step.shortage.partitions}));
+    std::erase_if(sample.candidates, std::not_fn(std::bind_front(&OperationStep::is_useful, step)));
     // Treat the sample as partial, which limits this step to its oldest part. The operation's
     // need is unknown, and `file_count` could empty a small tree.
     const bool is_complete = std::exchange(sample.is_complete, false);
@@ -253,7 +284,7 @@ Result<bool> Evictor::evict_from_tree(const OperationStep& step, const CacheTree
 
 Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
                                           const WorkerLease& writer, SpaceConsumer consumer,
-                                          EvictionScope scope, bool lacks_blocks,
+                                          EvictionScope scope, SpaceShortage shortage,
                                           size_t file_count) {
   if (volume_.is_read_only() || (scope == EvictionScope::kOwnTree && consumer.tree == 0))
     return false;
@@ -263,8 +294,9 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
   std::vector<CacheTree> trees = TRY(load_trees(stop_token));
   std::erase_if(trees, [](const CacheTree& tree) { return !tree.has_budget(); });
   if (trees.empty()) return false;
+  const bool lacks_blocks = shortage.lacks_blocks;
   const auto count = lacks_blocks ? &TreeUsage::block_count : &TreeUsage::file_count;
-  const OperationStep step{stop_token, writer, count, file_count};
+  const OperationStep step{stop_token, writer, count, file_count, shortage};
   std::multimap<int64_t, const CacheTree*, std::greater<>> trees_by_size;
   for (const CacheTree& tree : trees) trees_by_size.emplace(get_known_usage(tree).*count, &tree);
 

@@ -28,10 +28,13 @@ class SpaceSearch {
 
   Result<void> run_search() {
     // Once the operation has enough of one heap, it may find another exhausted. So search again for
-    // as long as `exhausted_heaps_` grows.
-    for (std::optional<HeapSet> searched_heaps;
-         !searched_heaps || searched_heaps->values != exhausted_heaps_.values;) {
+    // as long as `exhausted_heaps_` grows, or another partition is exhausted.
+    std::optional<HeapSet> searched_heaps;
+    for (PartitionSet searched_partitions; !searched_heaps ||
+                                           searched_heaps->values != exhausted_heaps_.values ||
+                                           !(get_partitions() - searched_partitions).empty();) {
       searched_heaps = exhausted_heaps_;
+      searched_partitions = searched_partitions | get_partitions();
       if (TRY(retry_with_each_source())) return {};
     }
     // The search has failed. Return the units that it has freed, which may suffice for a smaller
@@ -42,12 +45,19 @@ class SpaceSearch {
   }
 
  private:
+  // Those that lack space. If no heap is exhausted, the table is, in an unknown partition.
+  PartitionSet get_partitions() const {
+    return exhausted_partitions_.empty() ? volume_.get_layout().get_partitions()
+                                         : exhausted_partitions_;
+  }
+
   bool retry_operation() {
     // Restore the operation's `skips_full_scan_`, which each Volume::run_reclamation() of the
     // search clears in the allocator.
     allocator_.set_skips_full_scan(skips_full_scan_);
     if (retry_operation_()) return true;
     for (const Heap heap : kHeaps) exhausted_heaps_[heap] |= allocator_.get_exhausted_heaps()[heap];
+    exhausted_partitions_ = allocator_.get_exhausted_partitions();
     lacks_records_ = allocator_.get_exhausted_heaps()[Heap::kRecord];
     return false;
   }
@@ -70,7 +80,14 @@ class SpaceSearch {
 
   Result<bool> retry_with_all_orphans() {
     ReconnectingConnection& connection = writer_.worker.connection;
-    auto slots = TRY(scan_reclaim_bitmap(connection));
+    const Layout& layout = volume_.get_layout();
+    const uint64_t word_count = layout.get_reclaim_word_count() / layout.get_partition_count();
+    std::vector<SlotIndex> slots;
+    for (const PartitionIndex partition : get_partitions()) {
+      const auto part =
+          TRY(scan_reclaim_bitmap(connection, to_integer(partition) * word_count, word_count));
+      slots.insert(slots.end(), part.begin(), part.end());
+    }
     // Take the orphans in random order, so that concurrent searches of other hosts rarely conflict.
     std::ranges::shuffle(slots, std::minstd_rand(connection.generate_random()));
     return retry_with_orphans(std::move(slots));
@@ -95,7 +112,8 @@ class SpaceSearch {
   Result<bool> retry_with_eviction(EvictionScope scope) {
     Evictor& evictor = volume_.get_evictor();
     for (size_t step_size = kFirstEvictionStepSize; TRY(evictor.evict_for_operation(
-             stop_token_, writer_, consumer_, scope, exhausted_heaps_[Heap::kData], step_size));
+             stop_token_, writer_, consumer_, scope,
+             {exhausted_heaps_[Heap::kData], get_partitions()}, step_size));
          step_size = std::min(2 * step_size, kSlotsPerHazardScan)) {
       if (retry_operation()) return true;
     }
@@ -110,13 +128,21 @@ class SpaceSearch {
   // Frees the records in the removal logs, but only if records are exhausted. It can restart
   // listings, and a full data heap is when `prune` needs its listings to finish.
   Result<bool> retry_with_removed_records() {
-    if (!lacks_records_) return false;
-    const auto removal_logs = TRY(load_removal_log_states(writer_.worker.connection));
+    for (const PartitionIndex partition : get_partitions()) {
+      if (lacks_records_ && TRY(retry_with_removal_logs(partition))) return true;
+    }
+    return false;
+  }
+
+  Result<bool> retry_with_removal_logs(PartitionIndex partition) {
+    const auto removal_logs =
+        TRY(load_partition_removal_logs(writer_.worker.connection, partition));
     const uint64_t first_owner = writer_.worker.connection.generate_random();
     for (size_t index = 0; index < removal_logs.size() && lacks_records_; ++index) {
       const auto owner = static_cast<uint32_t>((first_owner + index) % removal_logs.size());
-      if (removal_logs[owner].count > 0 &&
-          TRY(release_removal_log(writer_.worker, WorkerIndex{owner})) > 0 && retry_operation()) {
+      const WorkerIndex area = volume_.get_layout().get_worker_area(WorkerIndex{owner}, partition);
+      if (removal_logs[owner].count > 0 && TRY(release_removal_log(writer_.worker, area)) > 0 &&
+          retry_operation()) {
         return true;
       }
     }
@@ -132,6 +158,7 @@ class SpaceSearch {
   bool skips_full_scan_ = allocator_.skips_full_scan();
   HeapSet exhausted_heaps_ = allocator_.get_exhausted_heaps();  // In any attempt of the operation.
   bool lacks_records_ = exhausted_heaps_[Heap::kRecord];        // In its latest attempt.
+  PartitionSet exhausted_partitions_ = allocator_.get_exhausted_partitions();  // The same.
   std::optional<Error> first_error_;  // Of a damaged orphan. It replaces ENOSPC.
 };
 

@@ -121,14 +121,39 @@ Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
   return find_inodes(txn, keys);
 }
 
-// A local directory is its own only copy.
-Result<std::vector<LocatedInode>> find_copies(Transaction& txn, const InodeRecord& directory) {
-  if (!directory.is_distributed()) return std::vector{LocatedInode{directory}};
+struct DirectoryCopyLines {
+  TreeWalker::DirectoryPointer directory;
+  uint32_t line = 0;
+  std::optional<uint32_t> count_line{};  // Only of a distributed directory.
+};
+
+// A local directory is its own only copy. Of a directory in the walk's scope, only the copies in
+// `scope_partitions` are returned.
+Result<std::vector<DirectoryCopyLines>> find_copies(Transaction& txn,
+                                                    const TreeWalker::Directories& directories,
+                                                    PartitionSet scope_partitions) {
+  std::vector<DirectoryCopyLines> copies;
   std::vector<EntryKey> keys;
-  for (const PartitionIndex partition : txn.get_layout().get_partitions())
-    keys.push_back({RecordKind::kInode, directory.number, {}, partition});
-  std::vector<LocatedInode> copies = TRY(find_inodes(txn, keys));
-  std::erase_if(copies, [](const LocatedInode& copy) { return !copy.record.is_distributed(); });
+  TreeWalker::Directories owners;  // Of `keys`.
+  for (const auto& directory : directories) {
+    if (!directory->record.is_distributed()) copies.push_back({directory, directory->record.line});
+  }
+  // In this order, each batch of lookups needs few partitions.
+  for (const PartitionIndex partition : txn.get_layout().get_partitions()) {
+    for (const auto& directory : directories) {
+      if (!directory->record.is_distributed() ||
+          (directory->is_in_scope && !scope_partitions.contains(partition))) {
+        continue;
+      }
+      keys.push_back({RecordKind::kInode, directory->record.number, {}, partition});
+      owners.push_back(directory);
+    }
+  }
+  const std::vector<LocatedInode> inodes = TRY(find_inodes(txn, keys));
+  for (size_t index = 0; index < inodes.size(); ++index) {
+    if (inodes[index].record.is_distributed())
+      copies.push_back({owners[index], inodes[index].record.line, inodes[index].count_line});
+  }
   return copies;
 }
 
@@ -193,18 +218,27 @@ void TreeWalker::add_page(ReconnectingConnection& connection, PageQueue& queue, 
 void TreeWalker::add_directory(const InodeRecord& record, const InodeRecord& parent,
                                uint32_t parent_depth) {
   if (S_ISDIR(record.mode) && record.cache_tree == tree_.index &&
-      visited_inodes_.insert(record.number).second) {
+      (!is_searching_ || record.is_distributed()) && visited_inodes_.insert(record.number).second) {
     const uint32_t depth =
         record.number == tree_.root
             ? 0
             : parent_depth + count_layout_levels(view_short_name(record.get_label().short_name));
-    directories_.push_back(std::make_shared<Directory>(record, parent.get_label(), depth));
+    directories_.push_back(
+        std::make_shared<Directory>(record, parent.get_label(), depth, is_searching_));
   }
 }
 
 Result<void> TreeWalker::restart_walk(Worker& worker) {
-  *this = TreeWalker(*volume_, tree_);
+  TreeWalker new_walker(*volume_, tree_);
+  new_walker.scope_ = std::move(scope_);
+  new_walker.is_searching_ = is_searching_;
+  *this = std::move(new_walker);
   start_time_ = volume_->get_environment().get_monotonic_time();
+  if (scope_) {
+    directories_ = scope_->directories;
+    for (const auto& directory : directories_) visited_inodes_.insert(directory->record.number);
+    return {};
+  }
   const InodeRecord root = TRY(find_inodes(worker.txn, {&tree_.root, 1})).front().record;
   add_directory(root, TRY(find_inodes(worker.txn, {&root.parent, 1})).front().record, 0);
   return {};
@@ -237,23 +271,29 @@ Result<void> TreeWalker::expand_directories(Worker& worker, size_t count) {
     const Word* count_word;
   };
   std::vector<std::pair<Copy, const Word*>> words;
-  for (const auto& directory : take_random_nodes(worker.connection, directories_, count)) {
-    const InodeRecord& record = directory->record;
-    if (is_base_inode(record.number)) TRY(add_base_subdirectories(worker, *directory));
-    for (const LocatedInode& copy : TRY(find_copies(worker.txn, record))) {
-      const Word* count_word =
-          record.is_distributed()
-              ? batch.add_words(layout.get_unit(Heap::kLine, copy.count_line)).data()
-              : nullptr;
-      const PoolOffset line = layout.get_unit(Heap::kLine, copy.record.line);
-      words.emplace_back(Copy{directory, count_word},
-                         batch.add_words(get_word_address(line, kShardTableWord)).data());
+  const Directories directories = take_random_nodes(worker.connection, directories_, count);
+  const auto scope_partitions =
+      scope_ ? PartitionSet::make(scope_->partition) : layout.get_partitions();
+  for (const auto& directory : directories) {
+    const InodeNumber number = directory->record.number;
+    if (is_base_inode(number) && (!scope_ || !directory->is_in_scope ||
+                                  scope_->partition == layout.get_home_partition(number))) {
+      TRY(add_base_subdirectories(worker, *directory));
     }
+  }
+  for (const auto& [directory, line, count_line] :
+       TRY(find_copies(worker.txn, directories, scope_partitions))) {
+    const Word* count_word =
+        count_line ? batch.add_words(layout.get_unit(Heap::kLine, *count_line)).data() : nullptr;
+    const PoolOffset table_word =
+        get_word_address(layout.get_unit(Heap::kLine, line), kShardTableWord);
+    words.emplace_back(Copy{directory, count_word}, batch.add_words(table_word).data());
   }
   TRY(batch.execute_batch(worker.connection));
 
   std::vector<std::pair<Copy, std::span<const std::byte>>> tables;
   for (const auto& [copy, word] : std::exchange(words, {})) {
+    if (is_searching_ && copy.count_word->value == 0) continue;
     const RecordReference reference(word->value);
     if (const auto offset = reference.locate(layout); offset && word->value != 0) {
       tables.emplace_back(copy, batch.add_bytes(*offset, reference.get_size()));
@@ -377,7 +417,8 @@ Result<void> TreeWalker::load_inodes(Worker& worker, std::span<Child> children) 
   for (size_t index = 0; index < children.size(); ++index) {
     Child& child = children[index];
     const InodeRecord* record = records[index];
-    if (record != nullptr && record->kind == RecordKind::kInode &&
+    if (record != nullptr &&
+        (record->kind == RecordKind::kInode || record->kind == RecordKind::kInodeWithOrigin) &&
         record->number == child.name.record.inode &&
         record->line < layout.get_unit_count(Heap::kLine)) {
       child.inode.record = *record;
@@ -432,6 +473,7 @@ Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> childre
          .inode = child->inode.record.number,
          .inode_slot = child->inode.slot,
          .listing_page = child->name.record.listing_page,
+         .name_partition = get_name_partition(volume_->get_layout(), child->name),
          .block_count = child->inode.record.block_count,
          .last_use_time = estimate_last_use({get_time(kAccessTimeWord), get_time(kModifyTimeWord),
                                              get_time(kChangeTimeWord), get_time(kLastUseWord)},
@@ -439,6 +481,19 @@ Result<void> TreeWalker::visit_children(Worker& worker, std::span<Child> childre
          .last_use_value = line[kLastUseWord].value});
   }
   return {};
+}
+
+Result<TreeWalker::Directories> TreeWalker::find_distributed_directories(Worker& worker) {
+  is_searching_ = true;
+  TRY(restart_walk(worker));
+  Directories directories;
+  while (has_unvisited_directories()) {
+    directories.insert(directories.end(), directories_.begin(), directories_.end());
+    TRY(expand_directories(worker, directories_.size()));
+    TreeSample ignored_sample;
+    TRY(visit_leaves(worker, kNodesPerCountStep, 0, ignored_sample));
+  }
+  return directories;
 }
 
 Result<TreeSample> TreeWalker::count_next_files(Worker& worker) {
@@ -478,12 +533,16 @@ Result<TreeSample> TreeWalker::take_sample(Worker& worker, size_t candidate_coun
                      is_initial ? min_leaf_count : missing_leaf_count + min_leaf_count, sample));
   }
   sample.is_complete = has_restarted && is_finished();
+  sort_by_last_use(candidates);
+  return sample;
+}
+
+void sort_by_last_use(std::vector<EvictionCandidate>& candidates) {
   const auto get_order = [](const EvictionCandidate& candidate) {
     return std::tie(candidate.last_use_time, candidate.inode, candidate.directory, candidate.name);
   };
   std::ranges::sort(candidates, {}, get_order);
   candidates.erase(std::ranges::unique(candidates, {}, get_order).begin(), candidates.end());
-  return sample;
 }
 
 }  // namespace poolfs

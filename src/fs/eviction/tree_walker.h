@@ -24,6 +24,7 @@ struct EvictionCandidate {
   InodeNumber inode{};
   SlotIndex inode_slot{};
   uint32_t listing_page = 0;
+  PartitionIndex name_partition{};
   uint32_t block_count = 0;
   Timestamp last_use_time = 0;
   uint64_t last_use_value = 0;  // Of kLastUseWord.
@@ -46,10 +47,33 @@ struct TreeSample {
   bool is_complete = false;                // It covers the whole tree.
 };
 
+// Puts the least recently used first, and removes duplicates.
+void sort_by_last_use(std::vector<EvictionCandidate>& candidates);
+
 class TreeWalker {
  public:
+  struct Directory {
+    InodeRecord record;
+    DirectoryLabel parent_label;
+    uint32_t depth = 0;
+    bool is_in_scope = false;  // It is a result of find_distributed_directories().
+  };
+  using DirectoryPointer = std::shared_ptr<const Directory>;
+  using Directories = std::vector<DirectoryPointer>;
+  // The names that `directories` have in `partition`, and everything below those names. The scopes
+  // of all partitions together cover the tree once.
+  struct Scope {
+    PartitionIndex partition{};
+    Directories directories;
+  };
+
   TreeWalker(Volume& volume, const CacheTreeRecord& tree) : volume_(&volume), tree_(tree) {}
 
+  // Takes effect when the walk restarts.
+  void set_scope(std::optional<Scope> scope) { scope_ = std::move(scope); }
+  // Returns the distributed directories that a path of such directories leads to from the root. It
+  // omits one whose parent has mostly files.
+  Result<Directories> find_distributed_directories(Worker& worker);
   bool is_finished() const { return !has_unvisited_directories() && file_pages_.empty(); }
   Result<void> restart_walk(Worker& worker);
   // Returns the next files. Walks depth first, so that few references become stale.
@@ -59,12 +83,6 @@ class TreeWalker {
   Result<TreeSample> take_sample(Worker& worker, size_t candidate_count);
 
  private:
-  struct Directory {
-    InodeRecord record;
-    DirectoryLabel parent_label;
-    uint32_t depth = 0;
-  };
-  using DirectoryPointer = std::shared_ptr<const Directory>;
   struct Page {
     DirectoryPointer directory;
     uint64_t index = 0;
@@ -90,7 +108,6 @@ class TreeWalker {
                 bool keeps_key) const;
   void add_directory(const InodeRecord& record, const InodeRecord& parent, uint32_t parent_depth);
   Result<void> add_base_subdirectories(Worker& worker, const Directory& directory);
-
   Result<void> expand_directories(Worker& worker, size_t count);
   Result<std::vector<Page>> take_leaves(ReconnectingConnection& connection, PageQueue& queue,
                                         size_t count);
@@ -102,7 +119,9 @@ class TreeWalker {
   Volume* volume_;
   CacheTreeRecord tree_;
   std::chrono::nanoseconds start_time_{};
-  std::vector<DirectoryPointer> directories_;
+  std::optional<Scope> scope_;
+  bool is_searching_ = false;  // In find_distributed_directories().
+  Directories directories_;
   bool is_depth_first_ = false;
   PageQueue directory_pages_;  // Of directories with many subdirectories.
   PageQueue file_pages_;

@@ -260,8 +260,10 @@ Result<bool> Restorer::evict_entries(InodeNumber directory) {
         return TRY(load_directory(context, directory)).record.cache_tree;
       }));
   return volume.run_with_worker(WorkerKind::kWriter, {}, [&](const WorkerLease& writer) {
-    return volume.get_evictor().evict_for_operation({}, writer, {tree}, EvictionScope::kOwnTree,
-                                                    /*lacks_blocks=*/true, kEntriesPerStep);
+    return volume.get_evictor().evict_for_operation(
+        {}, writer, {tree}, EvictionScope::kOwnTree,
+        {.lacks_blocks = true, .partitions = volume.get_layout().get_partitions()},
+        kEntriesPerStep);
   });
 }
 

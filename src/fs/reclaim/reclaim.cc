@@ -20,6 +20,10 @@ constexpr size_t kMaxFreedSlots = 128;
 // worker's reservation, where other hosts cannot allocate them.
 constexpr uint64_t kMaxFreedDivisor = 256;
 
+// All hosts of a partitioned pool together scan hazard slots for their own orphans at most once in
+// this time. With 1,000 hosts, each scan transfers up to 160 kB.
+constexpr std::chrono::microseconds kPoolScanInterval{500};
+
 enum class Outcome {
   kSkipped,  // The slot holds nothing to reclaim.
   kDeferred,
@@ -218,6 +222,24 @@ Result<void> reclaim_slots(Volume& volume, const std::stop_token& stop_token,
   return {};
 }
 
+// Returns each of `slots` to the queue unless its partition is due for a scan of its hazard slots.
+void postpone_recently_scanned(Volume& volume, std::chrono::nanoseconds now,
+                               std::vector<SlotIndex>& slots) {
+  const Layout& layout = volume.get_layout();
+  const auto interval =
+      kPoolScanInterval * volume.get_membership().get_host_count() * layout.get_partition_count();
+  const auto get_partition = [&](SlotIndex slot) { return layout.get_partition(slot); };
+  std::vector<SlotIndex> due_slots;
+  std::vector<SlotIndex> later_slots;
+  for (const auto group : group_by_partition(std::span(slots), slots.size(), get_partition)) {
+    const bool is_due =
+        volume.get_orphans().begin_visit(get_partition(group.front()), now, interval);
+    std::ranges::copy(group, std::back_inserter(is_due ? due_slots : later_slots));
+  }
+  volume.get_orphans().return_due(std::move(later_slots));
+  slots = std::move(due_slots);
+}
+
 Result<void> report_progress(Volume& volume, const ReclaimProgress& progress) {
   volume.add_reclaimed_inodes(progress.finished_count);
   if (progress.first_error) return tl::make_unexpected(*progress.first_error);
@@ -240,9 +262,11 @@ Result<void> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_tok
                                  std::chrono::nanoseconds grace_period) {
   OrphanQueue& queue = volume.get_orphans();
   ReclaimProgress progress;
-  TRY(reclaim_slots(volume, stop_token,
-                    queue.take_due(volume.get_environment().get_monotonic_time(), grace_period),
-                    progress));
+  const auto now = volume.get_environment().get_monotonic_time();
+  std::vector<SlotIndex> slots = queue.take_due(now, grace_period);
+  if (volume.get_layout().is_partitioned() && grace_period.count() > 0)
+    postpone_recently_scanned(volume, now, slots);
+  TRY(reclaim_slots(volume, stop_token, std::move(slots), progress));
   for (const SlotIndex slot : progress.deferred_slots) queue.push(slot);
   return report_progress(volume, progress);
 }

@@ -31,6 +31,22 @@ class OrphanQueue {
     return slots;
   }
 
+  // Makes the next take_due() return `slots` again.
+  void return_due(std::vector<SlotIndex> slots) {
+    const std::scoped_lock lock(mutex_);
+    if (!slots.empty()) groups_.push_front({std::chrono::nanoseconds::min(), std::move(slots)});
+  }
+
+  // Returns true at most once in `interval` for each partition.
+  bool begin_visit(PartitionIndex partition, std::chrono::nanoseconds now,
+                   std::chrono::nanoseconds interval) {
+    const std::scoped_lock lock(mutex_);
+    std::chrono::nanoseconds& next_time = next_visit_times_[to_integer(partition)];
+    if (now < next_time) return false;
+    next_time = now + interval;
+    return true;
+  }
+
   // Returns all slots, newest first, and keeps them queued.
   std::vector<SlotIndex> copy_slots() {
     const std::scoped_lock lock(mutex_);
@@ -50,6 +66,7 @@ class OrphanQueue {
   std::mutex mutex_;
   std::vector<SlotIndex> newest_;
   std::deque<Group> groups_;
+  std::array<std::chrono::nanoseconds, kMaxPartitionCount> next_visit_times_{};
 };
 
 // A host's cyclic pass over the reclaim bitmap, which finds what other hosts have left.

@@ -1,0 +1,62 @@
+// Commits that involve a name in one partition, and its inode in another.
+#include <fcntl.h>
+
+#include "format/records.h"
+#include "simulation/partition_fixture.h"
+
+namespace poolfs::simulation {
+namespace {
+
+class PartitionCommitTest : public PartitionFixture {
+ protected:
+  PartitionCommitTest() {
+    for (int index = 0; target_ == kNoInode; ++index) {
+      const InodeNumber directory = make_directory(kRootInode, fmt::format("target{}", index));
+      if (get_partition(directory) != get_partition(source_)) target_ = directory;
+    }
+  }
+
+  PartitionIndex get_partition(InodeNumber inode) const {
+    return cluster_.get_layout().get_home_partition(inode);
+  }
+  InodeNumber create_source_file(FileSystem& host) const {
+    return REQUIRE(host.publish_file({}, source_, "file", 0644, get_bytes(kContent)));
+  }
+
+  static constexpr uint64_t kContent = 42;
+  const InodeNumber source_ = make_directory(kRootInode, "source");
+  InodeNumber target_ = kNoInode;
+};
+
+TEST_F(PartitionCommitTest, CachedNameInUnwrittenPartitionIsValidated) {
+  const InodeNumber moved_file = create_source_file(get_first());
+  REQUIRE(get_first().rename({}, source_, "file", target_, "name", RenameMode::kReplace));
+  REQUIRE(get_first().link({}, moved_file, source_, "link"));
+  REQUIRE(get_first().open_at({}, target_, "name", O_RDONLY, 0));
+
+  REQUIRE(get_second().unlink({}, target_, "name"));
+  const InodeNumber new_file =
+      REQUIRE(get_second().publish_file({}, target_, "name", 0644, get_bytes(kContent)));
+  REQUIRE(get_first().get_attributes({}, moved_file));
+
+  const File file = REQUIRE(get_first().open_at({}, target_, "name", O_WRONLY | O_TRUNC, 0));
+  EXPECT_EQ(file.get_initial_attributes().inode, new_file);
+  EXPECT_EQ(REQUIRE(get_second().get_attributes({}, moved_file)).size, sizeof(kContent));
+}
+
+TEST_F(PartitionCommitTest, RenameBetweenPartitionsTakesTwoBatches) {
+  std::vector<uint64_t> batch_counts;
+  for (int index = 0; index < 41; ++index) {
+    create_source_file(get_first());
+    const uint64_t initial_count = get_first().get_counter(Counter::kBatches);
+    REQUIRE(get_first().rename({}, source_, "file", target_, std::to_string(index),
+                               RenameMode::kReplace));
+    batch_counts.push_back(get_first().get_counter(Counter::kBatches) - initial_count);
+  }
+  // Some renames also fetch a page, refill a reservation, or guess a slot that is in use.
+  std::ranges::sort(batch_counts);
+  EXPECT_EQ(batch_counts[batch_counts.size() / 2], 2U) << testing::PrintToString(batch_counts);
+}
+
+}  // namespace
+}  // namespace poolfs::simulation
