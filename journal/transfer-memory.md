@@ -19,6 +19,8 @@ so 2,048 connections add at most 320 MiB. A download has one buffer in place of 
 
 The check of an action result still reads up to 64 MiB outside the budget. Only the 64 read slots bound that.
 
+500 stalled downloads of 64 MiB now grow the daemon by 124 MiB on a mapped pool, and by 251 MiB with a memory server, in one run each. It was 212 and 331.
+
 `TransfersProceedInSmallPartsWithoutABudget` takes both budgets, and stalls 32 uploads.
 
 ## go-cache
