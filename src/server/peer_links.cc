@@ -58,10 +58,11 @@ LogLink::LogLink(std::mutex& mutex, const std::string& address, const TokenKey& 
         is_finished_ = true;
       }) {}
 
-void LogLink::append_bytes(std::span<const std::byte> bytes) {
-  if (is_closed()) return;
-  if (unsent_bytes_.empty()) work_added_.notify_one();
+bool LogLink::append_bytes(std::span<const std::byte> bytes) {
+  if (is_closed()) return false;
+  const bool was_empty = unsent_bytes_.empty();
   unsent_bytes_.insert(unsent_bytes_.end(), bytes.begin(), bytes.end());
+  return was_empty;
 }
 
 void LogLink::report_close() {

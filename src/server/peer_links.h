@@ -66,7 +66,10 @@ class LogLink final : public PeerLink {
 
   LogLink(std::mutex& mutex, const std::string& address, const TokenKey& key, Callbacks callbacks);
 
-  void append_bytes(std::span<const std::byte> bytes);
+  // If this returns true, call wake_sender().
+  [[nodiscard]] bool append_bytes(std::span<const std::byte> bytes);
+  // Does not require the mutex.
+  void wake_sender() { work_added_.notify_one(); }
 
  private:
   Result<void> send_log(const std::string& address, const TokenKey& key);

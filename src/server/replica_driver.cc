@@ -19,23 +19,43 @@ constexpr std::chrono::seconds kStallRecoveryDuration{1};
 class ReplicaDriver::Lock {
  public:
   explicit Lock(ReplicaDriver& driver) : driver_(driver), lock_(driver.mutex_) {
+    driver.current_lock_ = this;
     driver.discard_overwritten_file();
   }
-  ~Lock() { driver_.wake_released_sessions(); }
+  ~Lock() {
+    driver_.wake_released_sessions();
+    driver_.current_lock_ = nullptr;
+    lock_.unlock();
+    if (link_to_wake_) link_to_wake_->wake_sender();
+  }
+
+  // A wake-up is a system call, and the woken thread needs the mutex at once.
+  bool try_defer_wakeup(const std::shared_ptr<LogLink>& link) {
+    if (link_to_wake_) return false;
+    link_to_wake_ = link;
+    return true;
+  }
 
  private:
   ReplicaDriver& driver_;
-  const std::scoped_lock<std::mutex> lock_;
+  std::unique_lock<std::mutex> lock_;
+  std::shared_ptr<LogLink> link_to_wake_;
 };
 
 class ReplicaDriver::Stream final : public LogStream {
  public:
-  explicit Stream(std::shared_ptr<LogLink> link) : link_(std::move(link)) {}
+  Stream(ReplicaDriver& driver, std::shared_ptr<LogLink> link)
+      : driver_(driver), link_(std::move(link)) {}
   ~Stream() override { link_->close_link(); }
 
-  void append_bytes(std::span<const std::byte> bytes) override { link_->append_bytes(bytes); }
+  void append_bytes(std::span<const std::byte> bytes) override {
+    if (!link_->append_bytes(bytes)) return;
+    Lock* lock = driver_.current_lock_;
+    if (lock == nullptr || !lock->try_defer_wakeup(link_)) link_->wake_sender();
+  }
 
  private:
+  ReplicaDriver& driver_;
   const std::shared_ptr<LogLink> link_;
 };
 
@@ -186,7 +206,8 @@ Result<ReplicaDriver::Admission> ReplicaDriver::admit_host(uint64_t previous_run
 Result<ReplyPlan> ReplicaDriver::execute_batch(
     uint64_t run_id, std::span<PoolOperation> operations, const BackupRoute& route,
     const std::function<Result<void>()>& execute_operations) {
-  const bool can_write = std::ranges::any_of(operations, &PoolOperation::can_write);
+  std::vector<Region> written_regions = list_written_regions(operations);
+  const bool can_write = !written_regions.empty();
   const uint64_t repair_version = replica_.get_repair_version();
   for (PoolOperation& operation : operations) {
     if (operation.is_dependent()) operation.set_resolved_range({});
@@ -202,7 +223,8 @@ Result<ReplyPlan> ReplicaDriver::execute_batch(
     if (const auto refusal = replica_.verify_pages(suspect_pages))
       return run->refuse_batch(*refusal);
     if (!can_write && replica_.get_repair_version() != repair_version) return run->refuse_batch({});
-    return replica_.execute_batch(operations, route, execute_operations);
+    return replica_.execute_batch(operations, std::move(written_regions), route,
+                                  execute_operations);
   }());
   if (can_write && !plan.refusal) verify_dependent_operations(operations, repair_version);
   return plan;
@@ -279,6 +301,7 @@ Result<ByteBuffer> ReplicaDriver::handle_request(const Frame& request) {
     const Region segment = TRY(replica_.get_scrub_segment(segment_index));
     return make_frame(FrameType::kScrubReply, TRY(scrub_region(segment, mode)));
   }
+  if (request.type == FrameType::kBackupQuery) return replica_.answer_backup_query(request);
   const Lock lock(*this);
   return replica_.handle_request(request);
 }
@@ -374,7 +397,7 @@ std::unique_ptr<LogStream> ReplicaDriver::open_log(const std::string& address, u
                          .handle_close = handle_close,
                          .prepare_bytes = [this] { prefault_join_region(); }});
   links_.push_back(link);
-  return std::make_unique<Stream>(link);
+  return std::make_unique<Stream>(*this, link);
 }
 
 // Batches must not wait for the page faults of a join.

@@ -121,6 +121,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   std::atomic<bool> has_backlog_ = false;
 
   std::mutex mutex_;
+  Lock* current_lock_ = nullptr;  // Null while a link holds `mutex_`.
   bool are_links_closed_ = false;
   std::vector<std::string> arbiter_addresses_;
   std::vector<std::shared_ptr<PeerLink>> links_;  // Also the closed ones, until they have finished.

@@ -280,7 +280,8 @@ void ContentChecksum::store_checksum(const Word& word) const {
 ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> regions)
     : checksum_(checksum) {
   const uint64_t page_size = checksum.page_size_;
-  std::ranges::sort(regions, {}, &Region::offset);
+  if (!std::ranges::is_sorted(regions, {}, &Region::offset))
+    std::ranges::sort(regions, {}, &Region::offset);
   has_mirrored_region_ =
       std::ranges::any_of(regions, std::bind_front(have_overlap, checksum.mirrored_region_));
   if (has_mirrored_region_) checksum.restore_mirrored_region();

@@ -14,6 +14,17 @@ Region get_accessed_region(const PoolOperation& operation) {
   return {operation.offset, get_access_length(operation)};
 }
 
+std::vector<Region> list_written_regions(std::span<const PoolOperation> operations) {
+  std::vector<Region> regions;
+  for (const PoolOperation& operation : operations) {
+    if (!operation.can_write()) continue;
+    regions.reserve(operations.size() + 1);
+    regions.push_back(get_accessed_region(operation));
+  }
+  std::ranges::sort(regions, {}, &Region::offset);
+  return regions;
+}
+
 PrimaryRun::PrimaryRun(const ReplicaOptions& options, const PoolMemory& memory)
     : options_(options), memory_(memory), writes_(memory.get_size()) {}
 
@@ -25,12 +36,11 @@ void PrimaryRun::ensure_run_stored() {
 }
 
 Result<ReplyPlan> PrimaryRun::finish_batch(std::span<const PoolOperation> operations,
-                                           const BackupRoute& route) {
-  TRY(collect_effects(operations));
+                                           bool can_write, const BackupRoute& route) {
+  TRY(collect_effects(can_write ? operations : std::span<const PoolOperation>()));
   const uint64_t position = history_.get_position();
   if (backup_log_ && !waits_for_join() && route.log_id == backup_log_->get_log_id()) {
-    if (std::ranges::none_of(operations, &PoolOperation::can_write) &&
-        !has_read_unacknowledged_bytes(operations)) {
+    if (!can_write && !has_read_unacknowledged_bytes(operations)) {
       return ReplyPlan{FrameType::kCleanResult, backup_log_->get_acknowledged_point().position};
     }
     append_effects(effects_, route.subscriber_id);
@@ -104,6 +114,7 @@ uint64_t PrimaryRun::get_acknowledged_sequence(const std::unique_ptr<LogSender>&
 
 bool PrimaryRun::has_read_unacknowledged_bytes(std::span<const PoolOperation> operations) const {
   const uint64_t acknowledged_sequence = get_acknowledged_sequence(backup_log_);
+  if (!writes_.has_any_write_after(acknowledged_sequence)) return false;
   return std::ranges::any_of(operations, [&](const PoolOperation& operation) {
     return writes_.has_write_after(get_accessed_region(operation), acknowledged_sequence);
   });

@@ -16,6 +16,8 @@ namespace poolfs {
 
 // Empty for a dependent operation that has not run.
 Region get_accessed_region(const PoolOperation& operation);
+// In ascending order, and empty unless an operation can write.
+std::vector<Region> list_written_regions(std::span<const PoolOperation> operations);
 
 struct ReplyPlan {
   FrameType type = FrameType::kBatchResult;
@@ -36,8 +38,8 @@ class PrimaryRun {
   void ensure_run_stored();
   // `operations` have been executed, and have their observed words and all their inputs. Fails with
   // ESTALE if the file was overwritten.
-  Result<ReplyPlan> finish_batch(std::span<const PoolOperation> operations,
-                                 const BackupRoute& route = {});
+  Result<ReplyPlan> finish_batch(std::span<const PoolOperation> operations, bool can_write,
+                                 const BackupRoute& route);
   // Returns the required sequence of a ServerHello, or of the confirmation of a revocation.
   uint64_t append_barrier() { return is_sole_ && !awaits_partner_ ? 0 : append_effects({}, 0); }
   // A refusal is held like a result. It thus follows the backup's reply to the request for its

@@ -32,18 +32,18 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
 }
 
 Result<ReplyPlan> Replica::execute_batch(std::span<const PoolOperation> operations,
+                                         std::vector<Region> written_regions,
                                          const BackupRoute& route,
                                          const std::function<Result<void>()>& execute_writes) {
-  std::vector<Region> regions;
-  for (const PoolOperation& operation : operations) {
-    if (operation.can_write()) regions.push_back(get_accessed_region(operation));
-  }
-  if (regions.empty()) return run_->finish_batch(operations, route);
-  if (const auto refusal = verify_region(regions.emplace_back(run_->history_.get_run_region())))
-    return run_->refuse_batch(*refusal);
-  ContentChecksum::Change change(checksum_, std::move(regions));
+  if (written_regions.empty()) return run_->finish_batch(operations, false, route);
+  const Region run_region = run_->history_.get_run_region();
+  if (const auto refusal = verify_region(run_region)) return run_->refuse_batch(*refusal);
+  written_regions.insert(
+      std::ranges::upper_bound(written_regions, run_region.offset, {}, &Region::offset),
+      run_region);
+  ContentChecksum::Change change(checksum_, std::move(written_regions));
   TRY(execute_writes());
-  const ReplyPlan plan = TRY(run_->finish_batch(operations, route));
+  const ReplyPlan plan = TRY(run_->finish_batch(operations, true, route));
   if (find_failed_index(operations) < operations.size())
     change.exclude_unchanged_pages(run_->list_stored_regions());
   return plan;
@@ -101,6 +101,7 @@ Result<void> Replica::ensure_file_marked() {
 void Replica::set_role(ReplicaRole role, std::string_view cause) {
   environment_.report_event(fmt::format("is now {}: {}", get_role_name(role), cause));
   role_ = role;
+  backup_log_id_ = role == ReplicaRole::kBackup ? record_.log_id : 0;
   state_id_ = environment_.generate_id();
   state_ = {.start_tick = tick_count_, .contact_tick = tick_count_};
   if (role != ReplicaRole::kPrimary) run_.reset();
@@ -213,13 +214,15 @@ void Replica::poll_servers() {
   }
 }
 
+// Rule 5 holds, since a backup changes its role before it claims or serves.
+Result<ByteBuffer> Replica::answer_backup_query(const Frame& request) const {
+  const auto log_id = TRY(decode_message<uint64_t>(FrameType::kBackupQuery, request));
+  const bool is_current = log_id != 0 && log_id == backup_log_id_;
+  return make_frame(FrameType::kBackupAnswer,
+                    is_current ? BackupAnswer::kCurrent : BackupAnswer::kObsolete);
+}
+
 Result<ByteBuffer> Replica::handle_request(const Frame& request) {
-  if (request.type == FrameType::kBackupQuery) {
-    const auto log_id = TRY(decode_message<uint64_t>(request.type, request));
-    const bool is_current = role_ == ReplicaRole::kBackup && is_receiving(log_id);
-    return make_frame(FrameType::kBackupAnswer,
-                      is_current ? BackupAnswer::kCurrent : BackupAnswer::kObsolete);
-  }
   if (request.type != FrameType::kPromotion) return handle_status_request(request);
   handle_promotion(TRY(decode_message<Promotion>(request.type, request)));
   return encode_status(get_status());

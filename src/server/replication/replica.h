@@ -43,9 +43,10 @@ class Replica {
   void exclude_partner(uint64_t process_id);
 
   // For a primary that has verified the pages of `operations`. Calls `execute_writes` if they can
-  // write, unless the batch is refused. Otherwise they have been executed.
+  // write, unless the batch is refused. Otherwise they have been executed. `written_regions` is the
+  // result of list_written_regions().
   Result<ReplyPlan> execute_batch(std::span<const PoolOperation> operations,
-                                  const BackupRoute& route,
+                                  std::vector<Region> written_regions, const BackupRoute& route,
                                   const std::function<Result<void>()>& execute_writes);
   // For a primary. Must precede the admission of each host. Fails with ECANCELED while the batch
   // history is damaged.
@@ -71,7 +72,9 @@ class Replica {
   // The file has been overwritten. Gives up the role for good (rule 15).
   void discard_file();
 
-  // Returns the reply to a request of pool/protocol/replica_protocol.h.
+  // Thread-safe, so that a host's read waits for no log record.
+  Result<ByteBuffer> answer_backup_query(const Frame& request) const;
+  // Returns the reply to any other request of pool/protocol/replica_protocol.h.
   Result<ByteBuffer> handle_request(const Frame& request);
   // For the reply to ReplicaEnvironment::send_request().
   Result<void> handle_reply(const std::string& address, const Frame& reply);
@@ -166,7 +169,8 @@ class Replica {
   uint64_t reported_final_mark_count_ = 0;
   uint64_t reported_repair_count_ = 0;
   std::unique_ptr<PrimaryRun> run_;
-  std::unique_ptr<LogReceiver> receiver_;  // Of kJoining and kBackup.
+  std::unique_ptr<LogReceiver> receiver_;    // Of kJoining and kBackup.
+  std::atomic<uint64_t> backup_log_id_ = 0;  // The log that it receives. 0 unless it is kBackup.
 
   // Cleared by each change of the role.
   struct RoleState {

@@ -18,6 +18,9 @@ class WriteTracker {
   void discard_writes_through(uint64_t sequence);
   // True if a write with a sequence above `sequence` overlaps `region`, and was not discarded.
   bool has_write_after(Region region, uint64_t sequence) const;
+  bool has_any_write_after(uint64_t sequence) const {
+    return !writes_.empty() && writes_.back().sequence > sequence;
+  }
 
  private:
   struct Write {
