@@ -7,15 +7,22 @@ The suspect was `ReplicaDriver::mutex_`, under which both replicas did most of t
 
 ## Method
 
-Member 0's batches were recorded under the main job's HTTP mix on a full cache: 68 operations for each batch, of which batches a quarter write.
+Member 0's batches were recorded under the main job's HTTP mix on a full cache: 68 operations for each batch, and a quarter of the batches write.
 48 connections replayed them against servers with 3 threads. A temporary patch summed the time for which the mutex was held.
-**The machine had a load average above its 32 cores.** The rates varied threefold between equal runs, and are omitted. CPU times varied by a third.
+**The machine had a load average above its 32 cores.** The rates varied up to threefold between equal runs, and CPU times by a third.
 
 ## Changes
 
 Times are µs for each batch, from alternating runs.
 
-TABLE
+| | Primary: mutex held | Primary: user time | Backup: mutex held | Unreplicated server: user time |
+|---|---|---|---|---|
+| Before | 5.8, 5.8, 6.1 | 24.1, 26.3, 26.4 | 5.3, 5.6, 5.4 | |
+| Shorter critical sections | 3.6, 4.0, 5.1 | 23.4, 24.1, 29.3 | 4.6, 5.2, 6.6 | 6.3, 6.1, 6.6 |
+| And the codec | 3.3, 3.9, 3.9 | 21.1, 21.0, 20.7 | 4.5, 4.7, 5.1 | 5.2, 4.9, 5.4 |
+
+In the third round, the load average rose from 109 to 185. The primary also takes 11 µs in the kernel, and an unreplicated server 6.
+The codec takes 18% off the user time of an unreplicated server. Its gain for hosts was not measured.
 
 The shorter critical sections are these:
 
@@ -36,8 +43,8 @@ A prototype had a second, unchecked decoder beside the first. Inlining keeps one
 
 ## What remains
 
-The target is missed. The mutex now allows about 300,000 batches a second, so CPU time is the limit: a primary takes about three times
-that of an unreplicated server, where 0.8 on equal cores would allow 1.25 times.
+The target is missed. The mutex now allows about 270,000 batches a second instead of 170,000, so CPU time is the limit: a primary takes about three times
+that of an unreplicated server, and two copies had 0.33 to 0.42 of its rate. A ratio of 0.8 on equal cores would allow 1.25 times.
 
 | Share of the primary's samples, before these changes | Cause |
 |---|---|

@@ -32,7 +32,15 @@ bool has_desired(Kind kind) {
 }
 bool has_required_flag(Kind kind) { return kind == Kind::kCas || kind == Kind::kFence; }
 
-void encode_operation(const PoolOperation& operation, FrameWriter& writer) {
+// The opcode, two varints, and two words or a Dependency.
+constexpr size_t kMaxOperationFieldsSize =
+    1 + 2 * FieldWriter::kMaxWrittenVarintSize + std::max(2 * sizeof(Word), sizeof(Dependency));
+
+size_t get_inline_input_size(const PoolOperation& operation) {
+  return operation.kind == Kind::kWrite && !is_bulk(operation) ? operation.length : 0;
+}
+
+void encode_operation(const PoolOperation& operation, FieldWriter& writer) {
   const Kind kind = operation.kind;
   const bool is_required = has_required_flag(kind) && operation.is_required;
   writer.append_value<uint8_t>(static_cast<uint8_t>(kind) | (is_required ? kRequiredFlag : 0));
@@ -41,14 +49,11 @@ void encode_operation(const PoolOperation& operation, FrameWriter& writer) {
   if (has_length(kind)) writer.append_varint(operation.length);
   if (has_expected(kind)) writer.append_value(operation.expected);
   if (has_desired(kind)) writer.append_value(operation.desired);
-  if (kind == Kind::kWrite && !is_bulk(operation)) {
-    writer.append_bytes({static_cast<const std::byte*>(operation.input), operation.length});
-  } else if (operation.is_dependent()) {
-    writer.append_bytes({static_cast<const std::byte*>(operation.input), sizeof(Dependency)});
-  }
+  writer.append_bytes(operation.input, operation.is_dependent() ? sizeof(Dependency)
+                                                                : get_inline_input_size(operation));
 }
 
-Result<void> decode_operation(FrameReader& reader, PoolOperation& operation) {
+[[gnu::flatten]] Result<void> decode_operation(FrameReader& reader, PoolOperation& operation) {
   const auto opcode = TRY(reader.read_value<uint8_t>());
   const auto kind = static_cast<Kind>(opcode & ~kRequiredFlag);
   operation.kind = kind;
@@ -75,12 +80,12 @@ Result<void> decode_operation(FrameReader& reader, PoolOperation& operation) {
   return {};
 }
 
-void encode_dependent_output(const PoolOperation& operation, FrameWriter& writer) {
+void encode_dependent_output(const PoolOperation& operation, FieldWriter& writer) {
   const Region range = operation.get_resolved_range();
   writer.append_varint(range.size);
   if (range.size == 0) return;
   writer.append_varint(to_integer(range.offset));
-  writer.append_bytes({static_cast<const std::byte*>(operation.output), range.size});
+  writer.append_bytes(operation.output, range.size);
 }
 
 Result<void> decode_dependent_output(FrameReader& reader, PoolOperation& operation) {
@@ -160,9 +165,13 @@ Result<void> encode_batch(std::span<const PoolOperation> batch, ByteBuffer& requ
   TRY(check_batch_limits(batch));
   FrameWriter writer(request, route != nullptr ? FrameType::kRoutedBatch : FrameType::kBatch);
   if (route != nullptr) writer.append_value(*route);
+  size_t max_size = batch.size() * kMaxOperationFieldsSize;
+  for (const PoolOperation& operation : batch) max_size += get_inline_input_size(operation);
+  FieldWriter fields(writer.append_space(max_size));
   for (const PoolOperation& operation : batch) {
-    if (operation.kind != Kind::kPrefetch) encode_operation(operation, writer);
+    if (operation.kind != Kind::kPrefetch) encode_operation(operation, fields);
   }
+  writer.remove_space_from(fields.get_position());
   writer.finish_frame();
   return {};
 }
@@ -199,14 +208,21 @@ FrameWriter begin_batch_result(std::span<PoolOperation> batch, ByteBuffer& respo
 
 size_t finish_batch_result(std::span<const PoolOperation> batch, uint64_t history_position,
                            FrameWriter& writer) {
+  static_assert(sizeof(Observation) + sizeof(Word) <= 2 * FieldWriter::kMaxWrittenVarintSize);
+  size_t max_size =
+      batch.size() * 2 * FieldWriter::kMaxWrittenVarintSize + sizeof(history_position);
+  for (const PoolOperation& operation : batch)
+    max_size += operation.is_dependent() ? operation.get_resolved_range().size : 0;
+  FieldWriter fields(writer.append_space(max_size));
   for (const PoolOperation& operation : batch) {
-    if (operation.is_dependent()) encode_dependent_output(operation, writer);
+    if (operation.is_dependent()) encode_dependent_output(operation, fields);
     if (!has_expected(operation.kind)) continue;
     const bool is_expected = operation.observed == operation.expected;
-    writer.append_value(is_expected ? Observation::kExpected : Observation::kOtherWord);
-    if (!is_expected) writer.append_value(operation.observed);
+    fields.append_value(is_expected ? Observation::kExpected : Observation::kOtherWord);
+    if (!is_expected) fields.append_value(operation.observed);
   }
-  writer.append_value(history_position);
+  fields.append_value(history_position);
+  writer.remove_space_from(fields.get_position());
   return writer.finish_frame();
 }
 

@@ -12,8 +12,6 @@ constexpr size_t kInitialBufferSize = 4096;
 constexpr size_t kBufferGrowthFactor = 8;
 // An idle connection keeps at most this much for each direction.
 constexpr size_t kMaxRetainedBufferSize = size_t{128} << 10;
-constexpr unsigned kVarintPayloadBits = 7;
-constexpr uint64_t kVarintContinuation = 0x80;
 constexpr uint8_t kCompressedFlag = 0x80;  // In the type byte.
 
 // The buffers of large frames, which all connections of the process reuse. Allocating one for each
@@ -125,10 +123,9 @@ void FrameWriter::append_bytes(std::span<const std::byte> bytes) {
 }
 
 void FrameWriter::append_varint(uint64_t value) {
-  for (; value >= kVarintContinuation; value >>= kVarintPayloadBits) {
-    buffer_.push_back(static_cast<std::byte>(value | kVarintContinuation));
-  }
-  buffer_.push_back(static_cast<std::byte>(value));
+  FieldWriter writer(append_space(FieldWriter::kMaxWrittenVarintSize));
+  writer.append_varint(value);
+  remove_space_from(writer.get_position());
 }
 
 std::span<std::byte> FrameWriter::append_space(size_t size) {
@@ -147,23 +144,13 @@ Result<void> FrameReader::expect_end() const {
   return make_error(EPROTO, "frame has {} unexpected bytes at its end", remaining_.size());
 }
 
-Result<std::span<const std::byte>> FrameReader::read_bytes(uint64_t size) {
-  if (size > remaining_.size()) {
-    return make_error(EPROTO, "frame lacks {} bytes of a field", size - remaining_.size());
-  }
-  const std::span<const std::byte> bytes = remaining_.first(size);
-  remaining_ = remaining_.subspan(size);
-  return bytes;
+tl::unexpected<Error> FrameReader::make_truncation_error(uint64_t size) const {
+  return make_error(EPROTO, "frame lacks {} bytes of a field", size - remaining_.size());
 }
 
-Result<uint64_t> FrameReader::read_varint() {
-  uint64_t value = 0;
-  for (unsigned shift = 0; shift < 63; shift += kVarintPayloadBits) {
-    const uint64_t byte = TRY(read_value<uint8_t>());
-    value |= (byte & ~kVarintContinuation) << shift;
-    if (byte < kVarintContinuation) return value;
-  }
-  return make_error(EPROTO, "varint is longer than 9 bytes");
+tl::unexpected<Error> FrameReader::make_varint_error() const {
+  if (remaining_.size() < kMaxVarintSize) return make_truncation_error(remaining_.size() + 1);
+  return make_error(EPROTO, "varint is longer than {} bytes", kMaxVarintSize);
 }
 
 Result<void> expect_frame_type(const Frame& frame, FrameType expected_type) {

@@ -3,6 +3,7 @@
 // The peers strictly alternate: nobody sends a frame before the previous one has been answered.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -73,6 +74,10 @@ struct Frame {
 template <typename T>
 concept WireValue = std::has_unique_object_representations_v<T>;
 
+inline constexpr size_t kMaxVarintSize = 9;
+inline constexpr unsigned kVarintPayloadBits = 7;
+inline constexpr uint64_t kVarintContinuation = 0x80;
+
 // Builds one frame in `buffer`, replacing its content.
 class FrameWriter {
  public:
@@ -88,11 +93,39 @@ class FrameWriter {
   void append_varint(uint64_t value);
   // The result is valid until the next append.
   std::span<std::byte> append_space(size_t size);
+  void remove_space_from(const std::byte* position) { buffer_.resize(position - buffer_.data()); }
   // Returns the size of the frame.
   size_t finish_frame();
 
  private:
   ByteBuffer& buffer_;
+};
+
+// Fills the result of FrameWriter::append_space() without a check for each field. The caller
+// reserves the maximum size, and then gives back the rest with FrameWriter::remove_space_from().
+class FieldWriter {
+ public:
+  // Of any 64-bit value, although a reader accepts only kMaxVarintSize.
+  static constexpr size_t kMaxWrittenVarintSize = 10;
+
+  explicit FieldWriter(std::span<std::byte> space) : position_(space.data()) {}
+
+  const std::byte* get_position() const { return position_; }
+  void append_bytes(const void* bytes, size_t size) {
+    position_ = std::copy_n(static_cast<const std::byte*>(bytes), size, position_);
+  }
+  template <WireValue T>
+  void append_value(const T& value) {
+    std::memcpy(std::exchange(position_, position_ + sizeof(T)), &value, sizeof(T));
+  }
+  void append_varint(uint64_t value) {
+    for (; value >= kVarintContinuation; value >>= kVarintPayloadBits)
+      *position_++ = static_cast<std::byte>(value | kVarintContinuation);
+    *position_++ = static_cast<std::byte>(value);
+  }
+
+ private:
+  std::byte* position_;
 };
 
 // Consumes a frame body. Every read past its end fails with EPROTO.
@@ -102,9 +135,23 @@ class FrameReader {
 
   bool is_at_end() const { return remaining_.empty(); }
   Result<void> expect_end() const;
-  Result<std::span<const std::byte>> read_bytes(uint64_t size);
+  Result<std::span<const std::byte>> read_bytes(uint64_t size) {
+    if (size > remaining_.size()) [[unlikely]]
+      return make_truncation_error(size);
+    return std::exchange(remaining_, remaining_.subspan(size)).first(size);
+  }
   std::span<const std::byte> read_remainder() { return std::exchange(remaining_, {}); }
-  Result<uint64_t> read_varint();
+  Result<uint64_t> read_varint() {
+    uint64_t value = 0;
+    for (size_t index = 0; index < std::min(remaining_.size(), kMaxVarintSize); ++index) {
+      const auto byte = static_cast<uint64_t>(remaining_[index]);
+      value |= (byte & ~kVarintContinuation) << (index * kVarintPayloadBits);
+      if (byte >= kVarintContinuation) continue;
+      remaining_ = remaining_.subspan(index + 1);
+      return value;
+    }
+    return make_varint_error();
+  }
   template <WireValue T>
   Result<T> read_value() {
     T value;
@@ -113,6 +160,9 @@ class FrameReader {
   }
 
  private:
+  [[gnu::cold]] tl::unexpected<Error> make_truncation_error(uint64_t size) const;
+  [[gnu::cold]] tl::unexpected<Error> make_varint_error() const;
+
   std::span<const std::byte> remaining_;
 };
 
