@@ -36,6 +36,26 @@ class ReplicatedOperationTest : public PairFixture {
   BackupRoute route_;
 };
 
+// Its partner must not take the late replies of this server for a fault.
+TEST_F(ReplicatedOperationTest, ServerWithALongQueueReportsAnOverload) {
+  constexpr size_t kSocketCount = 400;
+  std::vector<ClientSocket> sockets;
+  while (sockets.size() < kSocketCount) {
+    sockets.push_back(
+        REQUIRE(ClientSocket::connect_to(first_.port.get_address(), kCommandTimeout, {})));
+    REQUIRE(sockets.back().authenticate(derive_token_key(""), {.connection_id = 1 + sockets.size()},
+                                        {}));
+  }
+  const Operation scan = Operation::make_scan({kOffset, kMaxBatchBytes}, 1, {UINT64_MAX, 0});
+  ByteBuffer request;
+  REQUIRE(encode_batch({&scan, 1}, request));
+  EXPECT_TRUE(wait_until([&] {
+    for (const ClientSocket& socket : sockets) REQUIRE(send_all(socket.get_descriptor(), request));
+    for (ClientSocket& socket : sockets) REQUIRE(socket.exchange_frames({}, kMaxFrameBodySize, {}));
+    return fetch_status(first_).is_overloaded != 0;
+  }));
+}
+
 TEST_F(ReplicatedOperationTest, ReadOfAnUnacknowledgedWriteNeedsTheBackup) {
   ByteBuffer bytes(kMinBulkSize);
   Word word;
