@@ -105,17 +105,35 @@ void SimulatedServer::restart() {
   simulator_.trace_event("server {} starts run {}", member_index_, run_id_);
 }
 
-std::vector<std::byte> SimulatedServer::copy_member() const {
-  std::vector<std::byte> copy(get_size());
-  for (uint64_t offset = 0; offset < copy.size(); offset += kMemberHeaderSize) {
-    copy_bytes(get_page(offset), std::span(copy).subspan(offset));
+std::vector<std::span<std::byte>> SimulatedServer::list_member_ranges() const {
+  std::vector<std::span<std::byte>> ranges = {get_page(0)};
+  if (!is_partition()) {
+    for (uint64_t offset = kMemberHeaderSize; offset < get_size(); offset += kMemberHeaderSize)
+      ranges.push_back(get_page(offset));
+    return ranges;
   }
+  for (uint32_t index = 1; index < partitions_.region_count; ++index) {
+    const auto& [region, member_offset, stripe_size] = partitions_.regions.at(index);
+    for (uint64_t start = member_index_ * stripe_size; start < region.size;
+         start += partitions_.partition_count * stripe_size) {
+      ranges.push_back(simulator_.get_memory().subspan(to_integer(region.offset + start),
+                                                       std::min(stripe_size, region.size - start)));
+    }
+  }
+  return ranges;
+}
+
+std::vector<std::byte> SimulatedServer::copy_member() const {
+  std::vector<std::byte> copy;
+  for (const std::span<std::byte> range : list_member_ranges())
+    copy.insert(copy.end(), range.begin(), range.end());
   return copy;
 }
 
 void SimulatedServer::roll_back(std::span<const std::byte> copy) {
-  for (uint64_t offset = 0; offset < copy.size(); offset += kMemberHeaderSize) {
-    copy_bytes(copy.subspan(offset, kMemberHeaderSize), get_page(offset));
+  for (const std::span<std::byte> range : list_member_ranges()) {
+    copy_bytes(copy.first(range.size()), range);
+    copy = copy.subspan(range.size());
   }
   restart();
 }

@@ -53,6 +53,7 @@ class SimulatedServer {
 
  private:
   Word& get_run_word(uint64_t run_id) const;
+  std::vector<std::span<std::byte>> list_member_ranges() const;
   std::span<std::byte> get_page(uint64_t offset) const;
 
   Simulator& simulator_;

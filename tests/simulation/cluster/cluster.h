@@ -71,6 +71,9 @@ class Cluster {
   HistoryEntry& record_call(const Host& host, Operation operation);
   void record_return(const Host& host, HistoryEntry& entry, Outcome outcome);
 
+  // After the rollback of a member, helpers repeat the CASes that it has lost, which R1 permits.
+  void forget_words() { monitor_->forget_words(); }
+
   // Keeps the first message.
   void report_failure(std::string message);
   void report_error(const Result<void>& result);

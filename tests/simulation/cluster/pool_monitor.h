@@ -24,6 +24,7 @@ class PoolMonitor {
 
   // R1: no word holds the same 16 bytes twice.
   Result<void> observe_cas(PoolOffset offset, Word old_word, Word new_word);
+  void forget_words() { word_hashes_.clear(); }
   // R1 and R10: a host stores only to its private areas and to the units that its workers reserve.
   Result<void> check_plain_store(uint64_t incarnation, PoolOffset offset, uint64_t length) const;
 

@@ -1,0 +1,85 @@
+// One member of a partitioned pool returns to an earlier state, during two renames. A
+// new host has seen none of the lost batches. It must be refused, or find a consistent pool.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "simulation/cluster/final_check.h"
+#include "simulation/model/linearizability.h"
+#include "simulation/scenario.h"
+#include "simulation/test_scale.h"
+#include "support/result_assertions.h"
+
+namespace poolfs::simulation {
+namespace {
+
+// Most accesses are within a batch, and differ little from their neighbours.
+constexpr uint64_t kAccessStep = 5;
+
+// The second rename reuses the descriptors of the first.
+Scenario::Action prepare_renames(Scenario& scenario) {
+  const Scenario::Action first_rename = scenario.make_victim_action(
+      make_rename(scenario.first_directory, "n1", scenario.second_directory, "n0"));
+  const Scenario::Action second_rename = scenario.make_victim_action(
+      make_rename(scenario.second_directory, "n0", scenario.empty_directory, "n2"));
+  return [=] {
+    first_rename();
+    second_rename();
+  };
+}
+
+// With `loses_suffix`, the member loses what follows the pause, and otherwise what precedes it.
+// Returns the outcomes of the joins.
+std::set<bool> explore_rollbacks(uint32_t member_index, bool loses_suffix) {
+  std::set<bool> join_outcomes;
+  bool is_stopped = true;
+  for (uint64_t access_index = 0; is_stopped && !testing::Test::HasFailure();
+       access_index += kAccessStep * kSamplingPeriod) {
+    SCOPED_TRACE(fmt::format("member {}, access {}", member_index, access_index));
+    Scenario scenario(true, 1, 3, 1, 0, Scenario::kDefaultBucketCount, Partitioning::kDistributed);
+    Cluster& cluster = scenario.cluster;
+    SimulatedServer& server = cluster.get_simulator().get_servers()[member_index];
+    Process& victim = scenario.victim_host.process;
+    std::vector<std::byte> copy = server.copy_member();
+    is_stopped = false;
+    scenario.run_victim(prepare_renames, access_index, [&] {
+      is_stopped = true;
+      if (loses_suffix) {
+        copy = server.copy_member();
+      } else {
+        victim.pause();
+      }
+    });
+    server.roll_back(copy);
+    cluster.forget_words();
+    // Makes the history record an EIO of the call as an unknown outcome.
+    scenario.victim_host.was_fenced = true;
+
+    Host& new_host = cluster.add_host();
+    const bool has_joined = cluster.join_host(new_host).has_value();
+    join_outcomes.insert(has_joined);
+    victim.resume();
+    cluster.run_fibers();
+    if (has_joined) {
+      Client client(cluster, new_host);
+      read_tree(client, kRootInode);
+    }
+    EXPECT_EQ(cluster.get_failure(), std::nullopt);
+    EXPECT_OK(check_linearizability(cluster.get_initial_state(), cluster.get_history()));
+  }
+  return join_outcomes;
+}
+
+class PartitionRollbackTest : public testing::TestWithParam<bool> {};
+
+TEST_P(PartitionRollbackTest, IsRefusedOrHarmless) {
+  std::set<bool> join_outcomes;
+  for (const uint32_t member_index : {0, 1, 2})
+    join_outcomes.merge(explore_rollbacks(member_index, GetParam()));
+  EXPECT_EQ(join_outcomes.size(), 2U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, PartitionRollbackTest, testing::Bool());
+
+}  // namespace
+}  // namespace poolfs::simulation
