@@ -21,6 +21,8 @@ constexpr int kLeasesBeforeRevocation = 10;
 // resumes from a pause first stores an old time.
 constexpr nanoseconds kMaxConfirmationTime = std::chrono::seconds(1);
 constexpr uint32_t kWatcherCount = 3;
+// A host with an older heartbeat may be gone, and does not count as a watcher.
+constexpr nanoseconds kMaxWatcherAge = std::chrono::seconds(5);
 constexpr uint32_t kInitialFollowingCount = 16;
 
 Result<void> recover_host(ReconnectingConnection& connection, HostIndex index,
@@ -69,7 +71,7 @@ Result<uint32_t> Monitor::load_watched_records(ReconnectingConnection& connectio
     const HostRecord record = table_.hosts[index].get_record();
     const nanoseconds age(time - Heartbeat::decode(table_.heartbeats[index]).pool_time);
     if (record.state == HostState::kLive && record.is_remote &&
-        abs(age) <= lease_ / kMinPollsBeforeExpiry) {
+        abs(age) <= std::min(lease_ / kMinPollsBeforeExpiry, kMaxWatcherAge)) {
       ++running_count;
     }
   }
