@@ -45,6 +45,18 @@ The partner begins no join until the excluded server has answered promptly for 4
 The first version kept its evidence across failovers. `ReplicaThatReachesOnlyTheArbiterLosesTheTicket` cuts a link twenty times in a
 row, the silences added up to a suspicion, and redundancy no longer returned in time. Evidence now counts only within one pairing.
 
+## Measurements
+
+Single runs on a machine whose load average was three times its cores, with two hosts over HTTP.
+
+| Fault | Result |
+|---|---|
+| One of 3 machines is stopped for 200 ms of every 300, at 1,000 operations/s | Excluded from both members after 2.4 and 2.6 s. No error, and the longest call took 255 ms |
+| The same for one of 6 machines | Excluded from its six members after 2.3 to 2.6 s. No error, and the longest call took 403 ms |
+| Two of 6 machines | Neither is excluded, and `status` names both. One member had a handover by rule 17 |
+| One of 3 machines delays each packet by 150 ms, with one idle mount | Excluded after about 3.5 s |
+| No fault, and 512 clients in a closed loop, of whom the listeners refuse some | No role moves |
+
 ## Limits
 
 Gaps below 100 ms are not noticed, so a server that is 50 ms away keeps its roles. Only the hosts' `server_round_trip_seconds` shows it.

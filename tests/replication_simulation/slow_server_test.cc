@@ -94,6 +94,28 @@ TEST_P(SlowServerTest, SlowReplicaIsExcludedAndItsSecondProbationIsLonger) {
   expect_success(check_final_failover(cluster_));
 }
 
+TEST_P(SlowServerTest, SuspectLosesTheTicketAlthoughItReachesTheArbiterFirst) {
+  const auto is_claiming = [this] { return healthy_machine_->get_status()->is_claiming != 0; };
+  const auto run_until_claim = [&](Duration duration) {
+    const Duration end_time = cluster_.get_network().get_time() + duration;
+    expect_success(cluster_.run_until(
+        [&] { return is_claiming() || cluster_.get_network().get_time() >= end_time; }, duration,
+        "the clock"));
+  };
+  for (Duration time{}; time < kMaxExclusionTime && !is_claiming(); time += 300ms) {
+    Fault pause(cluster_, get_fault_kind("pause"), *slow_machine_);
+    run_until_claim(200ms);
+    pause.repair_machine();
+    run_until_claim(100ms);
+  }
+  ASSERT_TRUE(is_claiming());
+  Fault cut(cluster_, get_fault_kind("cut-arbiters"), *healthy_machine_);
+  expect_success(cluster_.run_for(40ms));
+  cut.repair_machine();
+  expect_success(cluster_.run_for(1s));
+  expect_success(check_excluded(*healthy_machine_));
+}
+
 TEST_P(SlowServerTest, OverloadedReplicaKeepsItsRole) {
   slow_machine_->set_overloaded(true);
   expect_unchanged_roles({slow_machine_});
