@@ -18,7 +18,7 @@ from an ordinary directory of a replicated pool. An *image* is one immutable poo
 | All of libarchive's filters? | Only gzip, bzip2, xz, zstd and lz4, since others run external programs |
 | The checksum of a compressed stream | libarchive 3.6 accepted a gzip stream with a changed byte and a wrong CRC, and its tar reader stops before the trailer of any compressor. zlib's `gzread()` accepted a stream without its trailer whose output was a multiple of the buffer, so `GzipReader` calls `inflate()` itself. A second libarchive handle in raw format decompresses the rest, and is read to its end |
 
-The tests use GNU tar, gzip, xz and `git archive`. `docker export` and the other compressors were not run.
+The tests use GNU tar, gzip, xz and `git archive`. bzip2, zstd and lz4 were run once, each also with a cut and a changed trailer. `docker export` was not run.
 
 | `add_image()` on a mapped pool, validation included; load average 190 on 32 cores | Seconds, three alternating runs | CPU seconds | `cp -a` to tmpfs, seconds |
 |---|---|---|---|
@@ -97,6 +97,44 @@ dead hosts: until its recovery, a dead host must count too.
 | A mount inside the image | The invalidation would detach it, so the mount tables of all namespaces are scanned first |
 | A working directory or a bind mount | No FORGET follows the invalidation. After a second without one, the daemon looks the name up on its own mount, which restores `getcwd` |
 | `poolfs run` and the library | They hold nothing, since they cache no name. Each of their attempts validates the image's record, unless the daemon's mount holds the image. HTTP serves no sealed tree |
+
+## Measurements
+
+The toolchain is GCC 12 with `/usr/include`: 28,239 inodes and 486 MiB. The machine had a load average of 45 to 65 on 32 cores, so CPU times vary by a third between runs.
+
+Four mounts of one memory server compiled a file without pause, while that toolchain was added, switched to and removed three times with `--idle 3s`. All 277 objects were equal to the local one, and the use returned from 984 to 498 MiB each time.
+
+| Removal | Seconds | Result |
+|---|--:|---|
+| All hosts running | 5.6 | Removed |
+| One daemon stopped for 25 s | 28.6 | Removed after it resumed |
+| One daemon killed | 4.5 | Revoked |
+
+A serial build of six C++ files, at a round trip of 1.03 ms over `/dev/fuse`. Each cell has the wall seconds, and the CPU seconds of the compilers. A fresh host is a new mount.
+
+| Toolchain | Run 1 | Run 2 | Run 3 | Requests beyond the 20 per second of an idle mount |
+|---|---|---|---|--:|
+| Local disk | 3.42, 3.32 | 3.42, 3.34 | 4.66, 4.63 | |
+| Image, fresh host | 4.38, 3.49 | 4.68, 3.81 | 4.45, 3.88 | 330 |
+| Image, warm | 3.86, 3.75 | 3.92, 3.76 | 4.26, 4.18 | 0 |
+| `--allow-other` and a bind mount, fresh host | 4.14, 3.49 | 4.18, 3.56 | 4.22, 3.64 | 315 |
+| The same, warm | 3.21, 3.17 | 3.68, 3.60 | 3.78, 3.71 | 0 |
+
+The raw ratios to local disk are 0.95 to 1.37 for a fresh host and 0.91 to 1.15 warm, so the noise spans the targets of 1.3 and 1.1. The time in which no compiler runs is steadier:
+a warm build adds at most 0.08 s to it, and a fresh one 0.5 to 0.8 s, which is up to 24%. That cost is paid once per host, so it weighs less in a longer build.
+A warm build sends nothing because a holder does not validate the image's record. Before, every open and every read did.
+
+| `poolfs image add` on a mapped pool | Seconds, three alternating runs | CPU seconds | Resident, with the pool's pages |
+|---|---|---|--:|
+| `cp -a` of the toolchain to tmpfs | 0.94, 0.79, 0.82 | 0.77, 0.78, 0.77 | |
+| The toolchain | 0.46, 0.37, 0.43 | 0.40, 0.41, 0.43 | 543 MB |
+| A tar file of 50,000 files | 0.12, 0.12, 0.16 | 0.12, 0.11, 0.12 | 73 MB |
+| The same with 500,000 | 1.34, 1.41, 1.49 | 1.33, 1.39, 1.35 | 274 MB |
+
+256 mounts of a pool with four stripe members read a new file of 8 MiB at once, in 0.8 s. The members sent 610, 556, 601 and 600 MiB.
+Member 0 executed 12,500 batches and each other one about 3,200, since it has all metadata, the holders' commits and the heartbeats. The removal then took 2.0 s.
+
+Adding 235 MiB to a pool of 1 GiB that a cache tree kept at 90% raised the use to at most 92.3%. In a pool without evictable entries, the pause costs 3 s once.
 
 ## Export
 

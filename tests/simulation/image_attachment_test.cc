@@ -14,23 +14,30 @@ namespace {
 
 constexpr size_t kContentSize = 2 * kBlockSize;
 
+enum class PoolKind { kMapped, kRemote, kPartitioned };
+
 int get_errno(const auto& result) { return result ? 0 : result.error().code; }
 
 // The survivor runs while the victim is stopped at one access of its action.
 class ImageScenario {
  public:
-  ImageScenario(bool is_remote, bool crashes, uint64_t access_index)
-      : cluster(
-            {.simulator = {.seed = access_index, .is_remote = is_remote, .is_clock_frozen = true},
-             .format = {.max_hosts = 3,
-                        .lease = kLeaseTicks * kTickInterval,
-                        .workers_per_host = 1,
-                        .hazard_slots_per_host = 32,
-                        .bucket_count = 16,
-                        .record_count = 512,
-                        .word_line_count = 256,
-                        .listing_page_count = 256,
-                        .data_block_count = 128}}),
+  ImageScenario(PoolKind kind, bool crashes, uint64_t access_index)
+      : cluster({.simulator = {.seed = access_index,
+                               .is_remote = kind != PoolKind::kMapped,
+                               .is_clock_frozen = true},
+                 .format = {.max_hosts = 3,
+                            .lease = kLeaseTicks * kTickInterval,
+                            .partition_count = kind == PoolKind::kPartitioned ? 3U : 1U,
+                            .workers_per_host = 1,
+                            .hazard_slots_per_host = 32,
+                            // The default depends on the pool size, which the simulator's partition
+                            // map precedes.
+                            .removal_log_capacity = kind == PoolKind::kPartitioned ? 2U : 0U,
+                            .bucket_count = 16,
+                            .record_count = 512,
+                            .word_line_count = 256,
+                            .listing_page_count = 256,
+                            .data_block_count = 128}}),
         crashes_(crashes),
         access_index_(access_index) {
     for (Host* host : {&survivor, &victim}) cluster.report_error(cluster.join_host(*host));
@@ -125,12 +132,13 @@ class ImageScenario {
   InodeNumber directory_{};
 };
 
-// The parameter selects a remote pool.
-class ImageCrashPointTest : public testing::TestWithParam<bool> {
+class ImageCrashPointTest : public testing::TestWithParam<PoolKind> {
  protected:
   static void explore_accesses(bool crashes, const std::function<void(ImageScenario&)>& run_race) {
+    // Each transaction of a partitioned pool takes several times as many accesses.
+    const uint64_t period = kSamplingPeriod * (GetParam() == PoolKind::kPartitioned ? 5 : 1);
     uint64_t access_index = 0;
-    for (bool is_stopped = true; is_stopped && !HasFailure(); access_index += kSamplingPeriod) {
+    for (bool is_stopped = true; is_stopped && !HasFailure(); access_index += period) {
       SCOPED_TRACE(fmt::format("{} before access {}", crashes ? "crash" : "pause", access_index));
       ImageScenario scenario(GetParam(), crashes, access_index);
       run_race(scenario);
@@ -138,7 +146,7 @@ class ImageCrashPointTest : public testing::TestWithParam<bool> {
       const Result<Statistics> result = scenario.finish_scenario();
       ASSERT_TRUE(result) << describe_error(result.error());
     }
-    EXPECT_GT(access_index, kSamplingPeriod);
+    EXPECT_GT(access_index, period);
   }
 };
 
@@ -275,8 +283,14 @@ TEST_P(ImageCrashPointTest, PausedUnpinAndAdditionExcludeEachOther) {
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Simulation, ImageCrashPointTest, testing::Bool(),
-                         [](const auto& info) { return info.param ? "Remote" : "Mapped"; });
+constexpr std::array kPoolKindNames = {"Mapped", "Remote", "Partitioned"};
+
+INSTANTIATE_TEST_SUITE_P(Simulation, ImageCrashPointTest,
+                         testing::Values(PoolKind::kMapped, PoolKind::kRemote,
+                                         PoolKind::kPartitioned),
+                         [](const auto& info) {
+                           return kPoolKindNames.at(static_cast<size_t>(info.param));
+                         });
 
 }  // namespace
 }  // namespace poolfs::simulation

@@ -135,7 +135,7 @@ Result<void> remove_image(FileSystem& file_system, const Caller& caller, InodeNu
 
 Result<void> complete_image_removal(FileSystem& file_system, const Caller& caller,
                                     const ImageRecord& image) {
-  const Result<void> result =
+  Result<void> result =
       find_image_name(file_system, caller, image).and_then([&](const std::string& name) {
         return remove_image(file_system, caller, image.directory, name, image.index);
       });
