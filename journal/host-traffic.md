@@ -30,9 +30,10 @@ of which 4 [keep its clock word current](host-record-copies.md). A join takes ab
 | Orphan sweep | 1, with 8 kB | The same up to 48 hosts, and 48 in the whole pool beyond that, unless it finds orphans |
 | Sample of the space | 200 kB every 20 s with 2,048 workers, and proportionally more above | Proportionally rarer above 2,048 workers or 8 partitions, and not at the start |
 | Retention request, a listener's tokens, the poll of members | 1 or 2 each | Unchanged, and independent of the host count |
-| Evictor | Nothing while idle | Unchanged |
+| Evictor | Nothing while idle, and otherwise the table every 10 s | It takes the host count from the census |
+| A host with borrowed workers | The table each second | Only the lenders' records |
 
-A host that has borrowed workers still loads the whole table each second, until it returns them after ten idle seconds.
+The search for a further worker still loads the whole table.
 
 **The monitor stays a request of its own.** In the heartbeat's batch it would save one request a second, but the following records can be in another partition, whose outage must not stop the heartbeat.
 

@@ -16,7 +16,6 @@ constexpr nanoseconds kEventReportDelay = 1s;  // For a host that only reads.
 // The delay before another attempt if nothing could be evicted, because the excess consists of open
 // files or of files that are no cache entries.
 constexpr nanoseconds kRetryInterval = 2s;
-constexpr nanoseconds kHostCountInterval = 10s;
 // Polling the free space loads every line of usage words, so the interval grows with their number.
 constexpr nanoseconds kPollIntervalPerLine = 250us;
 constexpr nanoseconds kMinPollInterval = 50ms;
@@ -202,22 +201,16 @@ bool Evictor::is_round_due() {
          });
 }
 
-Result<void> Evictor::schedule_next_round(const std::stop_token& stop_token, bool has_budgets) {
+void Evictor::schedule_next_round(bool has_budgets) {
   Environment& environment = volume_.get_environment();
   const nanoseconds now = environment.get_monotonic_time();
-  if (now >= next_host_count_time_) {
-    const auto hosts = TRY(volume_.run_with_connection(stop_token, load_host_table));
-    const auto get_state = [](const HostWords& host) { return host.get_record().state; };
-    host_count_ = std::max<int64_t>(std::ranges::count(hosts, HostState::kLive, get_state), 1);
-    next_host_count_time_ = now + kHostCountInterval;
-  }
+  host_count_ = volume_.get_membership().get_host_count();
   const nanoseconds interval = std::max(kRoundIntervalPerHost * host_count_,
                                         has_budgets ? nanoseconds() : kMinIntervalWithoutBudgets);
   // Randomize the interval, so that hosts that started together do not conflict on the usage
   // record.
   next_round_time_ =
       now + interval / 2 + nanoseconds(environment.generate_random() % interval.count());
-  return {};
 }
 
 Result<TreeUsage> Evictor::update_pressure_limit(const std::stop_token& stop_token,
@@ -274,7 +267,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   const bool can_evict =
       !volume_.is_read_only() && std::ranges::any_of(trees, &CacheTree::has_budget);
   volume_.set_has_budgets(can_evict);
-  if (is_scheduled) TRY(schedule_next_round(stop_token, can_evict));
+  if (is_scheduled) schedule_next_round(can_evict);
   const nanoseconds poll_interval =
       is_scheduled ? std::max(kPollIntervalPerLine * get_usage_line_count(layout), kMinPollInterval)
                    : nanoseconds();

@@ -128,7 +128,7 @@ class Evictor {
   void distribute_recount_request(std::span<const CacheTree> trees);
 
   bool is_round_due();
-  Result<void> schedule_next_round(const std::stop_token& stop_token, bool has_budgets);
+  void schedule_next_round(bool has_budgets);
   // Returns true if a further round may evict.
   Result<bool> run_round(const std::stop_token& stop_token, bool is_scheduled);
   void start_requested_verifications();
@@ -166,7 +166,6 @@ class Evictor {
   std::atomic<bool> is_running_ = false;  // Guards the remaining members.
   std::chrono::nanoseconds next_round_time_{};
   std::optional<std::chrono::nanoseconds> retry_time_;  // Set while a tree may exceed its limit.
-  std::chrono::nanoseconds next_host_count_time_{};
   int64_t host_count_ = 1;
   uint64_t failed_host_count_ = 0;
   // For each tree with a budget, the unreported usage that starts a round before its time.

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 
 #include "host/host_table.h"
 #include "host/worker/removal_log.h"
 #include "host/worker/worker_check.h"
+#include "txn/damaged_intents.h"
 
 namespace poolfs {
 namespace {
@@ -213,12 +215,15 @@ Result<void> WorkerSet::recall_writers(ReconnectingConnection& connection) {
       function(slot, get_home_record(pool_context_.layout, get_index(*slot.worker)));
     }
   };
-  bool has_loans = false;
-  visit_loans([&](const WorkerSlot&, HostIndex) { has_loans = true; });
-  if (!has_loans) return {};
-  const auto hosts = TRY(load_host_table(connection));
+  std::map<HostIndex, Word> records;
+  visit_loans([&](const WorkerSlot&, HostIndex home) { records.try_emplace(home); });
+  std::vector<PoolOperation> loads;
+  loads.reserve(records.size());
+  for (auto& [home, word] : records)
+    loads.push_back(PoolOperation::make_load(pool_context_.layout.get_host_word(home), {&word, 1}));
+  TRY(load_batch_or_damage(connection, loads));
   visit_loans([&](WorkerSlot& slot, HostIndex home) {
-    slot.is_recalled = hosts[static_cast<uint32_t>(home)].get_record().state != HostState::kFree;
+    slot.is_recalled = decode_host_record(records[home]).state != HostState::kFree;
   });
   return {};
 }
