@@ -164,7 +164,8 @@ Result<void> CheckPass::account_shards(const InodeRecord& directory,
 }
 
 Result<void> CheckPass::account_overflow_trees() {
-  const std::vector<ShardRoot> roots = TRY(load_overflow_roots(connection_));
+  const std::vector<ShardRoot> roots =
+      TRY(load_overflow_roots(connection_, layout_.get_partitions()));
   for (uint32_t worker = 0; worker < roots.size(); ++worker) {
     if (roots[worker].height == 0) continue;
     TRY(account_page(kNoInode, roots[worker].page, roots[worker].height,

@@ -100,11 +100,10 @@ Result<Word> load_unvalidated_retention_request(ReconnectingConnection& connecti
 
 Result<std::vector<PoolOperation>> make_retention_requests(Context& context, const Inode& directory,
                                                            nanoseconds retention_time) {
-  PartitionSet partitions = directory.is_distributed()
-                                ? context.layout.get_partitions()
-                                : PartitionSet::make(directory.get_partition());
-  // The hosts look for copies to free while partition 0 has a request.
-  partitions.insert(PartitionIndex{0});
+  const PartitionSet partitions = directory.is_distributed()
+                                      ? context.layout.get_partitions()
+                                      : PartitionSet::make(directory.get_partition());
+
   std::vector<Word> words(partitions.size());
   std::vector<PoolOperation> batch;
   for (const PartitionIndex partition : partitions) {
@@ -140,8 +139,10 @@ Result<void> retain_name(Context& context, const Name& name, ShardVersion remove
   if (!is_remote) TRY(catch_up_with_request(context, name.entry.hash.partition, request_word));
   if (!request.has_directory(name.directory)) return {};
   // A remote host's request word is cached. A later request may exist, with a later snapshot
-  // version, so it cannot skip recently inserted records.
-  if (!is_remote && TRY(is_inserted_after_snapshots(context, name))) return {};
+  // version, so it cannot skip recently inserted records. The bounds cover only one partition.
+  if (!is_remote && !context.layout.is_partitioned() &&
+      TRY(is_inserted_after_snapshots(context, name)))
+    return {};
   return add_copy(context, name.entry.hash.partition, name.entry.record,
                   {remove_version, request.deadline});
 }

@@ -20,7 +20,7 @@ struct RemovedName {
 
 // Returns the request word without a round trip: on a remote host, as of its previous operation.
 Result<Word> load_unvalidated_retention_request(ReconnectingConnection& connection,
-                                                PartitionIndex partition = {});
+                                                PartitionIndex partition);
 // Returns the CASes that request retention in the partitions of `directory`. The batch that loads
 // the snapshot version must begin with them, or follow them.
 Result<std::vector<PoolOperation>> make_retention_requests(Context& context, const Inode& directory,

@@ -15,8 +15,9 @@ constexpr std::chrono::nanoseconds kTakeoverDelay = std::chrono::seconds(5);
 constexpr size_t kCopiesPerTransaction = 60;
 
 Result<std::vector<uint32_t>> collect_overflow_tree_leaves(ReconnectingConnection& connection,
+                                                           PartitionSet partitions,
                                                            std::optional<HostIndex> host) {
-  return collect_leaf_pages(connection, TRY(load_overflow_roots(connection, host)));
+  return collect_leaf_pages(connection, TRY(load_overflow_roots(connection, partitions, host)));
 }
 
 RetainedHeader decode_header(const CopiedRecord& copy) {
@@ -53,15 +54,17 @@ Result<void> release_copies(Volume& volume, const std::stop_token& stop_token,
 }  // namespace
 
 Result<std::vector<ShardRoot>> load_overflow_roots(ReconnectingConnection& connection,
+                                                   PartitionSet partitions,
                                                    std::optional<HostIndex> host) {
   const Layout& layout = connection.get_layout();
   const uint32_t count = host ? layout.get_geometry().workers_per_host : layout.get_worker_count();
-  std::vector<Word> words(size_t{count} * layout.get_partition_count());
+  std::vector<PartitionIndex> indices;
+  for (const PartitionIndex partition : partitions) indices.push_back(partition);
+  std::vector<Word> words(count * indices.size());
   auto loads = make_worker_loads(words, [&](WorkerIndex position) {
     const auto index = static_cast<uint32_t>(position);
-    return layout.get_overflow_root_word(
-        layout.get_worker_area(layout.get_worker(host.value_or(HostIndex{0}), index % count),
-                               PartitionIndex{index / count}));
+    return layout.get_overflow_root_word(layout.get_worker_area(
+        layout.get_worker(host.value_or(HostIndex{0}), index % count), indices[index / count]));
   });
   // A word that is still not clean is damaged. Its tree counts as empty, since no transaction can
   // add to it.
@@ -74,9 +77,9 @@ Result<std::vector<ShardRoot>> load_overflow_roots(ReconnectingConnection& conne
 }
 
 Result<void> visit_retained_names(
-    ReconnectingConnection& connection,
+    ReconnectingConnection& connection, PartitionSet partitions,
     const std::function<void(std::span<const RemovedName>)>& visit_names) {
-  const auto leaves = TRY(collect_overflow_tree_leaves(connection, std::nullopt));
+  const auto leaves = TRY(collect_overflow_tree_leaves(connection, partitions, std::nullopt));
   return scan_leaf_pages(connection, leaves, kHasRetainedName, [&](auto slots) -> Result<void> {
     const CopiedRecords copies = TRY(copy_listed_records(connection, std::move(slots)));
     std::vector<RemovedName> names;
@@ -96,12 +99,15 @@ Result<bool> release_retained_names(Volume& volume, const std::stop_token& stop_
   ReconnectingConnection& connection = writer.worker.connection;
   // Copies mostly take records and pages. If only another heap is exhausted, as is common for data
   // blocks, skip the load of all roots unless a request exists.
-  if (!heaps[Heap::kRecord] && !heaps[Heap::kPage] &&
-      TRY(load_unvalidated_retention_request(connection)).value == 0) {
-    return false;
+  PartitionSet partitions;
+  for (const PartitionIndex partition : volume.get_layout().get_partitions()) {
+    if (heaps[Heap::kRecord] || heaps[Heap::kPage] ||
+        TRY(load_unvalidated_retention_request(connection, partition)).value != 0)
+      partitions.insert(partition);
   }
+  if (partitions.size() == 0) return false;
   bool has_released = false;
-  const auto leaves = TRY(collect_overflow_tree_leaves(connection, std::nullopt));
+  const auto leaves = TRY(collect_overflow_tree_leaves(connection, partitions, std::nullopt));
   TRY(scan_leaf_pages(connection, leaves, kHasRetainedName, [&](std::vector<ListedSlot> slots) {
     std::erase_if(slots, [&](const ListedSlot& slot) {
       return !heaps[Heap::kPage] && !heaps[RecordReference(slot.word.value).get_heap()];
@@ -114,7 +120,12 @@ Result<bool> release_retained_names(Volume& volume, const std::stop_token& stop_
 
 // The request word is cleared once no tree is left, so in the steady state this is one load.
 Result<void> release_expired_names(Volume& volume, const std::stop_token& stop_token) {
-  const PoolOffset address = RetentionRequest::get_address(volume.get_layout());
+  const Layout& layout = volume.get_layout();
+  const auto partition =
+      PartitionIndex(layout.is_partitioned()
+                         ? volume.get_environment().generate_random() % layout.get_partition_count()
+                         : 0);
+  const PoolOffset address = RetentionRequest::get_address(layout, partition);
   std::vector<ListedSlot> expired_slots;
   TRY(volume.run_with_connection(
       stop_token, [&](ReconnectingConnection& connection) -> Result<void> {
@@ -124,7 +135,8 @@ Result<void> release_expired_names(Volume& volume, const std::stop_token& stop_t
         const bool is_overdue = has_retention_expired(RetentionRequest::decode(word.value).deadline,
                                                       now - kTakeoverDelay.count());
         const auto leaves = TRY(collect_overflow_tree_leaves(
-            connection, is_overdue ? std::nullopt : connection.get_pool_context().host));
+            connection, PartitionSet::make(partition),
+            is_overdue ? std::nullopt : connection.get_pool_context().host));
         if (is_overdue && leaves.empty()) TRY(swap_word(connection, address, word, 0));
         return scan_leaf_pages(
             connection, leaves, kHasRetainedName, [&](auto slots) -> Result<void> {

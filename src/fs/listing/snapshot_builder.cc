@@ -283,8 +283,9 @@ Result<SnapshotState> advance_snapshot(ReconnectingConnection& connection, Inode
   // so look in the removal logs.
   if (!state.is_complete() && !state.removal_logs.empty()) TRY(builder.add_logged_names());
   if (!state.is_complete() && has_requested_retention) {
-    TRY(visit_retained_names(connection,
-                             std::bind_front(&SnapshotBuilder::add_removed_names, &builder)));
+    TRY(visit_retained_names(
+        connection, state.snapshot_version.get_partitions(connection.get_layout(), directory),
+        std::bind_front(&SnapshotBuilder::add_removed_names, &builder)));
   }
   state.records.index_visible_entries();
   state.base_entries.index_visible_entries();

@@ -24,6 +24,10 @@ struct SnapshotVersion {
     return event.get_shard_index() >= versions.size() ||
            versions[event.get_shard_index()] < event.get_version();
   }
+  PartitionSet get_partitions(const Layout& layout, InodeNumber directory) const {
+    return is_distributed ? layout.get_partitions()
+                          : PartitionSet::make(layout.get_home_partition(directory));
+  }
   // The sum of the shard versions. Each insertion and each removal of a record adds 1, so it orders
   // the snapshot versions of one directory.
   uint64_t count_events() const;

@@ -107,11 +107,8 @@ class DirectoryLister {
         snapshot_version.is_distributed = snapshot->snapshot_version.is_distributed;
         return {};
       };
-      const Layout& layout = volume_.get_layout();
       const PartitionSet partitions =
-          snapshot_version.is_distributed
-              ? layout.get_partitions()
-              : PartitionSet::make(layout.get_home_partition(directory_));
+          snapshot_version.get_partitions(volume_.get_layout(), directory_);
       TRY(attempt_count > kAttemptCountWithoutPriority
               ? run_with_priority(volume_, caller_, partitions, run)
               : run());
