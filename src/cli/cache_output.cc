@@ -90,4 +90,12 @@ void CacheTreeTable::print_trees(const std::vector<CacheTreeStatus>& trees) {
   samples_.push_back({now, trees});
 }
 
+std::string format_placement_warning(std::string_view path) {
+  return fmt::format(
+      "warning: every request for {} needs the same server, since it or a directory above it had "
+      "over 16 entries when it became a cache tree; create the tree in a new directory at the top "
+      "of the pool\n",
+      escape_control_characters(path));
+}
+
 }  // namespace poolfs

@@ -24,4 +24,7 @@ class CacheTreeTable {
   std::deque<Sample> samples_;
 };
 
+// For a cache tree whose root, or a directory above it, is not distributed.
+std::string format_placement_warning(std::string_view path);
+
 }  // namespace poolfs

@@ -43,6 +43,9 @@ class MountSupport {
   // Returns a value that changes whenever any directory is renamed.
   static Result<uint64_t> get_directory_rename_version(FileSystem& file_system,
                                                        const Caller& caller);
+  // True if the pool is partitioned, and every path to `directory` needs one fixed partition.
+  static Result<bool> needs_fixed_partition(FileSystem& file_system, const Caller& caller,
+                                            InodeNumber directory);
   // Returns the attributes of `directory` and the rename version, in the round trips of
   // FileSystem::get_attributes().
   static Result<DirectoryState> get_directory_state(FileSystem& file_system, const Caller& caller,

@@ -99,6 +99,30 @@ TEST_P(PartitionedClusterTest, ExportAndImportConvertBothWays) {
   EXPECT_EQ(read_status(other).at("cache_trees").size(), 1);
 }
 
+TEST_P(PartitionedClusterTest, CacheCreateAndStatusWarnOfATreeThatNeedsOneServer) {
+  const TestCluster cluster(GetParam(),
+                            {.host_count = 1, .server_count = 2, .is_partitioned = true});
+  const std::filesystem::path mount = cluster.get_mount(0);
+  const std::string pool = cluster.get_pool_location();
+  EXPECT_EQ(run_poolfs({"cache", "create", mount / "team/new/cache"}).standard_error, "");
+  EXPECT_THAT(run_poolfs_checked({"status", pool}), testing::Not(HasSubstr("warning")));
+
+  for (int index = 0; index < 17; ++index)
+    std::filesystem::create_directories(mount / "large" / std::to_string(index));
+  const auto has_warning = HasSubstr("large/0 needs the same server");
+  EXPECT_THAT(run_poolfs({"cache", "create", mount / "large/0"}).standard_error, has_warning);
+  EXPECT_THAT(run_poolfs({"cache", "create", "--pool", pool, "large/0"}).standard_error,
+              has_warning);
+  EXPECT_THAT(run_poolfs_checked({"status", pool}), has_warning);
+
+  // An import creates each tree's root before its entries.
+  const TestCluster other(GetParam(), {.host_count = 1, .server_count = 2, .is_partitioned = true});
+  run_shell_checked(R"("$1" export "$2" | "$1" import "$3")",
+                    {get_poolfs_binary(), pool, other.get_pool_location()});
+  EXPECT_THAT(run_poolfs_checked({"status", other.get_pool_location()}),
+              testing::Not(HasSubstr("cache needs the same server")));
+}
+
 POOLFS_INSTANTIATE_MOUNT_TEST_ON(PartitionedClusterTest, std::vector<MountTransports>(1, {"tcp"}));
 
 TEST(PartitionedMkfsTest, CreatesEveryFileOrNone) {

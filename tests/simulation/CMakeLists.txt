@@ -18,7 +18,14 @@ set_target_properties(poolfs_simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJ
 poolfs_add_test(simulation_test LIBRARIES poolfs_simulated_cluster)
 # The scripted tests again, with files that have execute bits. See make_create().
 gtest_discover_tests(simulation_test TEST_SUFFIX /Executables
-                     TEST_FILTER "-*RandomSimulationTest.*"
+                     TEST_FILTER "-*RandomSimulationTest.*:*Distributed*:*PlacementTest.*:WriteBurstTest.*"
                      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                      PROPERTIES LABELS simulation TIMEOUT 610
                                 ENVIRONMENT POOLFS_SIMULATION_EXECUTABLES=1)
+# The crash points of the operations on directories again, with distributed ones.
+set(crash_test "*CrashPointTest.OtherHostProceeds")
+gtest_discover_tests(simulation_test TEST_SUFFIX /Distributed
+                     TEST_FILTER "${crash_test}/R*DirectoryRemote:${crash_test}/ChmodDirectoryRemote:${crash_test}/CreateCacheTreeRemote:${crash_test}/ReclaimRemote"
+                     DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+                     PROPERTIES LABELS simulation TIMEOUT 610
+                                ENVIRONMENT POOLFS_SIMULATION_PARTITIONS=distributed)

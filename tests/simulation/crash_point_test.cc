@@ -217,7 +217,10 @@ class CrashPointTest : public testing::TestWithParam<std::tuple<CrashCase, bool>
     });
     scenario.run_as_survivor([&] {
       if (fault != Fault::kPause) run_conflicting_operations(scenario);
-      max_access_count_ = std::max(max_access_count_, scenario.survivor.get_max_access_count());
+      // An operation on a distributed directory does its work in each partition.
+      max_access_count_ =
+          std::max(max_access_count_, scenario.survivor.get_max_access_count() /
+                                          cluster.get_layout().get_partition_count());
       cluster.get_simulator().set_clock_frozen(false);
       // The second lease passes with the victim already expired.
       for (int count = 0; count < 2; ++count) cluster.expire_other_hosts(scenario.survivor_host);
@@ -234,14 +237,15 @@ class CrashPointTest : public testing::TestWithParam<std::tuple<CrashCase, bool>
 
 TEST_P(CrashPointTest, OtherHostProceeds) {
   uint64_t access_index = 0;
-  for (; is_stopped_; access_index += kSamplingPeriod) {
+  for (; is_stopped_; access_index += kSamplingPeriod * get_partitioned_sampling_period()) {
     for (const Fault fault : {Fault::kCrash, Fault::kPause, Fault::kPauseWithConflicts}) {
       const Result<Statistics> result = run_crash_point(fault, access_index);
       ASSERT_TRUE(result) << "fault " << static_cast<int>(fault) << " before access "
                           << access_index << ": " << describe_error(result.error());
     }
   }
-  const uint64_t crash_point_count = access_index / kSamplingPeriod - 1;
+  const uint64_t crash_point_count =
+      access_index / kSamplingPeriod / get_partitioned_sampling_period() - 1;
   EXPECT_GT(crash_point_count, 0U);
   EXPECT_LE(max_access_count_, kMaxAccessesPerOperation);
   fmt::print("{} crash points; at most {} accesses per operation of the other host\n",
@@ -260,7 +264,8 @@ using OutagePointTest = testing::TestWithParam<CrashCase>;
 // The victim's next call touches none of the words of its action, which must be final afterwards.
 TEST_P(OutagePointTest, TimedOutChangePrecedesTheNextCall) {
   bool is_stopped = true;
-  for (uint64_t access_index = 0; is_stopped; access_index += kSamplingPeriod) {
+  for (uint64_t access_index = 0; is_stopped;
+       access_index += kSamplingPeriod * get_partitioned_sampling_period()) {
     Scenario scenario(true);
     Host& host = scenario.victim_host;
     scenario.run_victim(GetParam().prepare, access_index, [&] { host.process.begin_outage(); });

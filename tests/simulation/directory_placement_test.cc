@@ -1,12 +1,17 @@
 // Which directories are distributed, and how many partitions an operation sends requests to.
 #include <fcntl.h>
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include <set>
 
 #include "admin/admin.h"
+#include "format/checksums.h"
 #include "fs/cache_store/cache_store.h"
+#include "fs/directory/names.h"
+#include "fs/directory/placement.h"
 #include "fs/inode/inode.h"
+#include "fs/mount_support.h"
 #include "fs/transfer_support.h"
 #include "simulation/cluster/cluster.h"
 #include "support/result_assertions.h"
@@ -18,14 +23,45 @@ constexpr uint32_t kPartitionCount = 8;
 
 class DirectoryPlacementTest : public testing::Test {
  protected:
-  DirectoryPlacementTest() {
+  explicit DirectoryPlacementTest(uint32_t partition_count = kPartitionCount)
+      : cluster_({.simulator = {.is_remote = true},
+                  .format = {.max_hosts = 3,
+                             .partition_count = partition_count,
+                             .workers_per_host = 2,
+                             .hazard_slots_per_host = 16,
+                             .removal_log_capacity = 16,
+                             .bucket_count = 2048 / partition_count,
+                             .record_count = 16384 / partition_count,
+                             .word_line_count = 8192 / partition_count,
+                             .listing_page_count = 4096 / partition_count,
+                             .data_block_count = 4096 / partition_count},
+                  .should_poison = false}) {
     for (Host& host : cluster_.get_hosts()) REQUIRE(cluster_.join_host(host));
   }
   ~DirectoryPlacementTest() override {
-    Process& controller = cluster_.get_simulator().get_controller();
-    EXPECT_EQ(REQUIRE(check_pool(controller.get_pool(), controller)).errors,
-              std::vector<std::string>());
+    EXPECT_EQ(find_errors(), "");
     EXPECT_EQ(cluster_.get_failure(), std::nullopt);
+  }
+
+  std::string find_errors() {
+    Process& controller = cluster_.get_simulator().get_controller();
+    const CheckReport report = REQUIRE(check_pool(controller.get_pool(), controller));
+    EXPECT_TRUE(report.is_exact);
+    return fmt::to_string(fmt::join(report.errors, "\n"));
+  }
+  // Returns the record in the pool's memory.
+  std::span<std::byte> find_record(const EntryKey& key) {
+    const RecordReference reference =
+        REQUIRE(TransferSupport::get_volume(get_writer())
+                    .run({}, Access::kRead,
+                         [&](Context& context) { return find_entry(context.txn, key); }))
+            .reference;
+    return cluster_.get_simulator().get_memory().subspan(
+        to_integer(REQUIRE(reference.locate(cluster_.get_layout()))), reference.get_size());
+  }
+  void repair_damage() {
+    Process& controller = cluster_.get_simulator().get_controller();
+    EXPECT_FALSE(REQUIRE(repair_pool(controller.get_pool(), controller)).empty());
   }
 
   FileSystem& get_writer() const { return *writer_host_.file_system; }
@@ -136,18 +172,7 @@ class DirectoryPlacementTest : public testing::Test {
     });
   }
 
-  Cluster cluster_{{.simulator = {.is_remote = true},
-                    .format = {.max_hosts = 2,
-                               .partition_count = kPartitionCount,
-                               .workers_per_host = 2,
-                               .hazard_slots_per_host = 16,
-                               .removal_log_capacity = 16,
-                               .bucket_count = 256,
-                               .record_count = 2048,
-                               .word_line_count = 1024,
-                               .listing_page_count = 256,
-                               .data_block_count = 1024},
-                    .should_poison = false}};
+  Cluster cluster_;
   Host& writer_host_ = cluster_.add_host();
   Host& client_host_ = cluster_.add_host();
 };
@@ -214,6 +239,8 @@ TEST_F(DirectoryPlacementTest, TreeCreationDistributesTheSmallDirectoriesOfItsPa
 
   REQUIRE(get_writer().create_cache_tree({}, tree));
   EXPECT_FALSE(is_distributed(large));
+  EXPECT_TRUE(REQUIRE(MountSupport::needs_fixed_partition(get_client(), {}, tree)));
+  EXPECT_FALSE(REQUIRE(MountSupport::needs_fixed_partition(get_client(), {}, make_tree("other"))));
   for (const InodeNumber directory : {team, tree, hot}) EXPECT_TRUE(is_distributed(directory));
   const Attributes after = REQUIRE(get_client().get_attributes({}, tree));
   EXPECT_EQ(
@@ -223,6 +250,20 @@ TEST_F(DirectoryPlacementTest, TreeCreationDistributesTheSmallDirectoriesOfItsPa
   for (int index = 0; index < 16; ++index)
     EXPECT_OK(get_client().lookup_path({}, fmt::format("large/team/cache/cas/file{}", index)));
   EXPECT_EQ(REQUIRE(get_client().get_cache_trees({})).at(0).file_count, 16);
+}
+
+TEST_F(DirectoryPlacementTest, LocalSubdirectoriesLeaveOnlyAFullerPartition) {
+  const InodeNumber source = make_directory(kRootInode, "source");
+  const PartitionIndex partition = load_home_copy(source).get_partition();
+  for (int index = 0; index < 8; ++index)
+    EXPECT_EQ(load_home_copy(make_directory(source, fmt::format("empty{}", index))).get_partition(),
+              partition);
+  const std::vector<std::byte> content(16 * kBlockSize);
+  const uint64_t block_count = cluster_.get_layout().get_capacity(Heap::kData) * 4 / 5;
+  for (uint64_t index = 0; index < block_count / 16; ++index) {
+    const InodeNumber directory = make_directory(source, std::to_string(index));
+    ASSERT_OK(get_writer().publish_file({}, directory, "file", 0644, content));
+  }
 }
 
 TEST_F(DirectoryPlacementTest, LongNameSurvivesRenames) {
@@ -246,6 +287,75 @@ TEST_F(DirectoryPlacementTest, TableScanFindsADistributedDirectoryOnce) {
     directory_count += REQUIRE(get_client().list_inode_versions({}, kRootInode, page)).count;
   }
   EXPECT_EQ(directory_count, 2);
+}
+
+TEST_F(DirectoryPlacementTest, FsckFindsACopyThatDiffers) {
+  const InodeNumber tree = make_tree("cache");
+  for (const PartitionIndex partition : cluster_.get_layout().get_partitions()) {
+    const std::span<std::byte> record = find_record({RecordKind::kInode, tree, {}, partition});
+    for (const size_t offset :
+         {offsetof(InodeRecord, uid),
+          sizeof(InodeRecord) + offsetof(DirectoryCopyHeader, barrier_count)}) {
+      const auto flip_bit = [&] {
+        record[offset] ^= std::byte{1};
+        set_record_checksum(cluster_.get_layout(), record);
+      };
+      flip_bit();
+      EXPECT_THAT(find_errors(), testing::HasSubstr("its copies differ"));
+      flip_bit();
+    }
+  }
+}
+
+TEST_F(DirectoryPlacementTest, RepairCorrectsACopyAndDropsDamagedNamesInEveryPartition) {
+  const InodeNumber tree = make_tree("cache");
+  const Layout& layout = cluster_.get_layout();
+  REQUIRE(get_writer().make_node({}, tree, "intact", S_IFREG));
+  for (uint32_t index = 0; index < kPartitionCount; ++index) {
+    const std::string name = fmt::format("{:02x}", index);
+    REQUIRE(get_writer().make_node({}, tree, name, S_IFREG));
+    const PartitionIndex partition = hash_name_to_partition(layout, tree, name);
+    const std::span<std::byte> name_record =
+        find_record({RecordKind::kName, tree, name, partition});
+    find_record({RecordKind::kInode, tree, {}, partition})[offsetof(InodeRecord, uid)] ^=
+        std::byte{1};
+    std::ranges::fill(name_record, std::byte{0x55});
+    EXPECT_NE(find_errors(), "");
+    repair_damage();
+    EXPECT_EQ(find_errors(), "");
+  }
+  EXPECT_EQ(REQUIRE(get_client().list_directory({}, tree)).entries.size(), 1);
+}
+
+class WidePlacementTest : public DirectoryPlacementTest {
+ protected:
+  WidePlacementTest() : DirectoryPlacementTest(kMaxPartitionCount) {}
+};
+
+// The barrier takes several commits here. An unlink writes no bucket version, so only its shard
+// makes it conflict.
+TEST_F(WidePlacementTest, UnlinkThatHasCheckedTheOldModeFailsAfterChmod) {
+  const InodeNumber tree = make_tree("cache");
+  Process& process = client_host_.process;
+  for (int index = 0; index < 16; ++index) {
+    const std::string name = fmt::format("{:02x}", index);
+    REQUIRE(get_writer().set_attributes({}, tree, {.mode = 0777}));
+    // The first unlink fills the client's caches, so that the first attempt of the second commits.
+    REQUIRE(get_client().make_node({}, tree, name, S_IFREG));
+    REQUIRE(get_client().unlink({}, tree, name));
+    REQUIRE(get_client().make_node({}, tree, name, S_IFREG));
+    Result<void> result;
+    process.call_before_access(
+        0, [&] { process.pause(); }, AccessFilter::kAfterComparison);
+    process.spawn_fiber([&] { result = get_client().unlink({.uid = 7, .gid = 7}, tree, name); });
+    cluster_.run_fibers();
+    ASSERT_TRUE(process.is_paused());
+    REQUIRE(get_writer().set_attributes({}, tree, {.mode = 0755}));
+    EXPECT_OK(get_writer().lookup({}, tree, name));
+    process.resume();
+    cluster_.run_fibers();
+    EXPECT_FALSE(result) << name;
+  }
 }
 
 }  // namespace

@@ -120,6 +120,18 @@ TEST_P(DistributedRaceTest, CreationAndDistribution) {
           return scenario.make_victim_action(make_create(directory, name));
         },
         [&](Scenario& scenario) { distribute(scenario.survivor_host); }, 5);
+    // The distribution of an empty directory moves no name, and must still write its shard.
+    explore(
+        [&](Scenario& scenario) {
+          directory = scenario
+                          .execute_checked(scenario.victim,
+                                           make_operation(kMakeDirectory, kRootInode, "n8"))
+                          .outcome.attributes.inode;
+          scenario.execute_checked(scenario.victim, make_create(directory, name));
+          scenario.execute_checked(scenario.victim, make_operation(kUnlink, directory, name));
+          return scenario.make_victim_action(make_create(directory, name));
+        },
+        [&](Scenario& scenario) { distribute(scenario.survivor_host); }, 5);
   }
   explore(
       [&](Scenario& scenario) {
@@ -167,7 +179,7 @@ TEST_P(DistributedRaceTest, PublicationAndRenameOfAnAncestor) {
 // the first directory. Returns false if the victim starves.
 bool run_beside_renames(Scenario& scenario, const Operation& operation, Random& random,
                         uint64_t max_access_count) {
-  constexpr int kMaxPauseCount = 1500;
+  constexpr int kMaxPauseCount = 4000;
   Process& process = scenario.victim_host.process;
   const InodeNumber directory = scenario.first_directory;
   process.spawn_fiber([&] { scenario.victim.execute(operation); });
@@ -192,6 +204,10 @@ TEST_P(DistributedRaceTest, ListingEndsBesideConstantRenames) {
   for (uint64_t seed = 0; seed < 60; seed += kSamplingPeriod) {
     Random random(seed);
     Scenario scenario = make_scenario(/*retained_name_count=*/1024);
+    // The copies then have the snapshot version of an earlier barrier.
+    scenario.execute_checked(scenario.survivor,
+                             make_update(scenario.first_directory, {.modify_time = 2}));
+    scenario.execute_checked(scenario.survivor, make_create(scenario.first_directory, "n5"));
     EXPECT_TRUE(run_beside_renames(scenario, make_operation(kList, scenario.first_directory),
                                    random, 4 + seed))
         << "seed " << seed;

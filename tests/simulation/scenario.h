@@ -25,6 +25,12 @@ enum class Partitioning : uint8_t {
 // POOLFS_SIMULATION_PARTITIONS=distributed or =random selects that for every remote scenario.
 Partitioning get_default_partitioning();
 
+// An operation makes several times as many accesses in a partitioned pool, so the tests then stop
+// at one in this many.
+inline uint64_t get_partitioned_sampling_period() {
+  return get_default_partitioning() == Partitioning::kNone ? 1 : 11;
+}
+
 // Two hosts: a victim that is stopped, and a survivor.
 class Scenario : public ScenarioTree {
  public:

@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "admin/tree_placement.h"
+#include "cli/cache_output.h"
 #include "cli/command.h"
 #include "common/os/file_descriptor.h"
 #include "common/text.h"
@@ -92,7 +94,10 @@ Result<void> create_tree_on_mount(const std::string& path, const CreateArguments
   options.label = std::filesystem::canonical(path, error);
   const FileDescriptor directory = TRY(open_directory(path));
   const Result<void> result = fuse::DirectoryControl(directory.get()).create_cache_tree(options);
-  return explain_failure(path, result);
+  TRY(explain_failure(path, result));
+  if (fuse::needs_fixed_partition(directory.get()).value_or(false))
+    fmt::print(stderr, "{}", format_placement_warning(path));
+  return {};
 }
 
 // Access to the pool is the superuser's, so only the owner of a new directory is this process's.
@@ -116,7 +121,8 @@ Result<InodeNumber> make_pool_directories(FileSystem& file_system, std::string_v
 }
 
 Result<void> create_trees_in_pool(const CreateArguments& arguments) {
-  const auto file_system = TRY(FileSystem::join(TRY(open_pool_with_timeout(arguments.pool))));
+  const auto pool = TRY(open_pool_with_timeout(arguments.pool));
+  const auto file_system = TRY(FileSystem::join(pool));
   const uint64_t pool_size =
       TRY(file_system->get_space_usage({})).data_blocks.capacity * kBlockSize;
   CacheTreeOptions options = TRY(compute_tree_options(arguments, pool_size));
@@ -127,6 +133,8 @@ Result<void> create_trees_in_pool(const CreateArguments& arguments) {
       return add_error_context(fmt::format("cannot create {:?}", path), directory.error());
     options.label = (std::filesystem::path("/") / path).lexically_normal();
     TRY(explain_failure(path, file_system->create_cache_tree({}, *directory, options)));
+    if (TRY(needs_fixed_partition(pool, *directory)))
+      fmt::print(stderr, "{}", format_placement_warning(path));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/tree_placement.h"
 #include "cli/cache_output.h"
 #include "cli/command.h"
 #include "cli/replication_output.h"
@@ -230,6 +231,11 @@ Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
       print_text_status(location, *status);
       print_partition_table(status->partition_spaces, pool->get_server_statuses());
       tree_table.print_trees(status->cache_trees);
+      for (const CacheTreeStatus& tree : status->cache_trees) {
+        if (!status->partition_spaces.empty() && !tree.is_damaged &&
+            needs_fixed_partition(pool, tree.root).value_or(false))
+          fmt::print("{}", format_placement_warning(tree.label));
+      }
     }
     print_member_table(members);
   } else if (status) {

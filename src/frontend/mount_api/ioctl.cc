@@ -40,6 +40,12 @@ Result<DirectoryPosition> get_directory_position(int directory_fd) {
   return position;
 }
 
+Result<bool> needs_fixed_partition(int directory_fd) {
+  uint64_t reply = 0;
+  if (::ioctl(directory_fd, kFixedPartitionIoctl, &reply) != 0) return make_error(errno);
+  return reply != 0;
+}
+
 Result<InodeVersionPage> list_inode_versions(int directory_fd, const InodeQuery& query) {
   InodeVersionArguments arguments{query};
   if (::ioctl(directory_fd, kInodeVersionsIoctl, &arguments) != 0) return make_error(errno);

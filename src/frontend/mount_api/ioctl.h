@@ -94,6 +94,7 @@ inline constexpr unsigned kHostNameIoctl = _IOWR(kIoctlType, 40, CreatorNameArgu
 inline constexpr unsigned kTokenNameIoctl = _IOWR(kIoctlType, 39, CreatorNameArguments);
 inline constexpr unsigned kDirectoryPositionIoctl = _IOR(kIoctlType, 42, DirectoryPosition);
 inline constexpr unsigned kInodeVersionsIoctl = _IOWR(kIoctlType, 44, InodeVersionArguments);
+inline constexpr unsigned kFixedPartitionIoctl = _IOR(kIoctlType, 48, uint64_t);
 // Only for root. Fails with EALREADY while the process of an earlier call exists.
 inline constexpr unsigned kClaimMountIoctl = _IOR(kIoctlType, 64, DaemonInfo);
 // These fail with ENOKEY unless their write token is registered.
@@ -112,6 +113,8 @@ Result<SpaceUsage> get_space_usage(int directory_fd);
 // FileSystem::get_attributes() for `name`, which may be ".". It ignores anything mounted there.
 Result<EntryState> get_entry_state(int directory_fd, std::string_view name);
 Result<DirectoryPosition> get_directory_position(int directory_fd);
+// MountSupport::needs_fixed_partition().
+Result<bool> needs_fixed_partition(int directory_fd);
 Result<InodeVersionPage> list_inode_versions(int directory_fd, const InodeQuery& query);
 // FileSystem::find_host_name().
 Result<std::string> find_host_name(int directory_fd, uint32_t host_id);

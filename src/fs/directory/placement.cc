@@ -14,6 +14,18 @@ namespace {
 // A stem of this length is a digest. Tools write `DIGEST.SUFFIX` and rename it to `DIGEST`.
 constexpr size_t kMinDigestLength = 24;
 
+// A subdirectory leaves its parent's partition if that is fuller than another by this fraction.
+constexpr double kMaxFullnessDifference = 1.0 / 16;
+
+double compute_fullness(const PerHeap<Usage>& usage) {
+  double fullness = 0;
+  for (const Heap heap : kHeaps) {
+    fullness = std::max(fullness, static_cast<double>(usage[heap].used) /
+                                      static_cast<double>(usage[heap].capacity));
+  }
+  return fullness;
+}
+
 bool is_letter_or_digit(char character) {
   return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'z') ||
          (character >= 'A' && character <= 'Z');
@@ -77,6 +89,41 @@ Result<std::optional<Inode>> find_distributed_child(Context& context, const Inod
   }
   known.remove_child(parent.record.number, name);
   return std::nullopt;
+}
+
+// The name selects two alternatives, so each attempt loads the same three partitions. With one
+// alternative, the other partitions fill as unevenly as by a hash.
+Result<PartitionIndex> choose_subdirectory_partition(Context& context, const Inode& parent,
+                                                     std::string_view name) {
+  const PartitionIndex own = parent.get_partition();
+  if (!context.layout.is_partitioned()) return own;
+  const uint32_t count = context.layout.get_partition_count();
+  const uint64_t hash =
+      XXH3_64bits_withSeed(name.data(), name.size(), to_integer(parent.record.number));
+  PartitionSet partitions = PartitionSet::make(own);
+  for (const uint64_t bits : {hash >> 32, hash & UINT32_MAX})
+    partitions.insert(PartitionIndex((to_integer(own) + 1 + bits % (count - 1)) % count));
+  const auto usages = TRY(load_partition_usage(context.worker.connection, partitions));
+  std::vector<std::pair<double, PartitionIndex>> choices;
+  for (const PartitionIndex partition : partitions) {
+    const double penalty = partition == own ? 0 : kMaxFullnessDifference;
+    choices.emplace_back(compute_fullness(usages[choices.size()]) + penalty, partition);
+  }
+  return std::ranges::min(choices).second;
+}
+
+Result<bool> needs_fixed_partition(Transaction& txn, InodeNumber directory) {
+  if (!txn.get_layout().is_partitioned()) return false;
+  // Unvalidated parents can form a cycle.
+  for (uint32_t depth = 0; depth <= kMaxAncestorCount; ++depth) {
+    const TableEntry entry = TRY(find_entry(txn, {RecordKind::kInode, directory}));
+    if (!entry.is_present) break;
+    const InodeRecord record = TRY(decode_inode(txn.get_layout(), entry.record)).record;
+    if (!record.is_distributed()) break;
+    if (directory == kRootInode) return false;
+    directory = record.parent;
+  }
+  return true;
 }
 
 }  // namespace poolfs

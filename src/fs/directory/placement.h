@@ -27,4 +27,12 @@ Result<Inode> load_path_start(Context& context, InodeNumber directory, std::stri
 Result<std::optional<Inode>> find_distributed_child(Context& context, const Inode& parent,
                                                     std::string_view name);
 
+// Returns the partition for the inode of a new subdirectory of the local `parent`. It is that of
+// `parent`, unless another one is much emptier. So one tree can fill the whole pool.
+Result<PartitionIndex> choose_subdirectory_partition(Context& context, const Inode& parent,
+                                                     std::string_view name);
+
+// True if the pool is partitioned, and `directory` or one of its ancestors is local.
+Result<bool> needs_fixed_partition(Transaction& txn, InodeNumber directory);
+
 }  // namespace poolfs

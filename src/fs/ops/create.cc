@@ -79,9 +79,13 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory,
                                std::string_view entry_name, uint32_t mode) {
   TRY(check_may_create(context.caller, directory));
   const auto [child_mode, gid] = compute_child_mode_and_group(context.caller, directory, mode);
-  const PartitionIndex partition = entry_name.empty()
-                                       ? directory.get_partition()
-                                       : get_name_partition(context.layout, directory, entry_name);
+  PartitionIndex partition = directory.get_partition();
+  if (directory.is_distributed()) {
+    if (!entry_name.empty())
+      partition = hash_name_to_partition(context.layout, directory.record.number, entry_name);
+  } else if (S_ISDIR(mode)) {
+    partition = TRY(choose_subdirectory_partition(context, directory, entry_name));
+  }
   Inode inode = create_inode(context, partition, child_mode, gid);
   inode.record.cache_tree = directory.record.cache_tree;
   context.space_consumer = {directory.record.cache_tree};

@@ -6,6 +6,7 @@
 #include "fs/directory/distribution.h"
 #include "fs/directory/names.h"
 #include "fs/directory/placement.h"
+#include "fs/mount_support.h"
 #include "fs/transfer_support.h"
 
 namespace poolfs {
@@ -73,6 +74,13 @@ Result<void> TransferSupport::distribute_path(FileSystem& file_system, const Cal
     return {};
   };
   return ignore_obstacle(distribute_all());
+}
+
+Result<bool> MountSupport::needs_fixed_partition(FileSystem& file_system, const Caller& caller,
+                                                 InodeNumber directory) {
+  return file_system.volume_->run(caller, Access::kRead, [&](Context& context) {
+    return poolfs::needs_fixed_partition(context.txn, directory);
+  });
 }
 
 }  // namespace poolfs

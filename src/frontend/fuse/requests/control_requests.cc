@@ -5,6 +5,7 @@
 #include "frontend/access/token_file.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/mount_api/entry_state.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -87,6 +88,10 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
     case kDirectoryPositionIoctl:
       return context.request.write_reply(
           fuse_ioctl_out{}, TRY(file_system_.get_directory_position(context.caller, directory)));
+    case kFixedPartitionIoctl:
+      return context.request.write_reply(fuse_ioctl_out{},
+                                         uint64_t{TRY(MountSupport::needs_fixed_partition(
+                                             file_system_, context.caller, directory))});
     case kClaimMountIoctl:
       if (!is_superuser(context.caller)) return make_error(EPERM);
       remount_monitor_.apply_mount_mode();  // The mount is about to leave the mount table.
