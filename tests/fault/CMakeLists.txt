@@ -62,7 +62,14 @@ add_fault_scenario(random-faults mmap_cache-tree_grpc ${small_cluster} --seconds
 add_fault_scenario(server-faults tcp_cache-tree_grpc_replicas=2 --servers 2 ${small_cluster} --seconds 8)
 add_fault_scenario(outage tcp_cache-tree_grpc --servers 2 ${small_cluster} --seconds 1)
 
-foreach(schedule host-network server-network replica-network replica-replacement)
+add_fault_scenario(server-faults tcp_partitioned_random-placement --servers 3 ${small_cluster} --seconds 4)
+add_fault_scenario(server-faults tcp_partitioned_cache-tree_replicas=2 --servers 2 ${small_cluster}
+                   --seconds 4)
+add_fault_scenario(random-faults tcp_partitioned_cache-tree --servers 4 ${small_cluster} --seconds 8)
+add_fault_scenario(one-name tcp_partitioned_random-placement --servers 3 ${small_cluster} --seconds 2)
+
+foreach(schedule host-network server-network replica-network partition-network
+                 replica-replacement)
   poolfs_add_script_test(MachineFaults.${schedule}
                          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/machine_faults.py
                                  $<TARGET_FILE:poolfs_cli> $<TARGET_FILE:poolfs_fault> ${schedule}

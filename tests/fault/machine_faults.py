@@ -156,6 +156,12 @@ class Experiment:
         return f"fsck: {fsck.stdout}{fsck.stderr}" if fsck.returncode != 0 else None
 
 
+def wait_for_pool(network, url):
+    require_condition(
+        lambda: network.run_command("operator", "status", url).returncode == 0, "the servers answer"
+    )
+
+
 def start_striped_pool(network, servers, lease_seconds):
     first_path = network.get_pool_path(servers[0])
     harness.run_checked(
@@ -173,9 +179,7 @@ def start_striped_pool(network, servers, lease_seconds):
     for server in servers:
         network.start_single_server(server)
     url = "tcp://" + ",".join(map(network.get_endpoint, servers))
-    require_condition(
-        lambda: network.run_command("operator", "status", url).returncode == 0, "the servers answer"
-    )
+    wait_for_pool(network, url)
     return url
 
 
@@ -234,10 +238,12 @@ def wait_for_ring(experiment):
     experiment.wait_for_hosts(HOSTS)
 
 
-def inject_replica_faults(network):
+def inject_replica_faults(network, *options):
     """P6: no fault is recorded, and every host must proceed during each."""
     machines = ["a", "b", "c"]
-    experiment = Experiment(network, network.start_ring(machines))
+    url = network.start_ring(machines, *options)
+    wait_for_pool(network, url)
+    experiment = Experiment(network, url)
     experiment.lose_packets(machines)
     for machine, direction, peers in (
         ("a", "both", HOSTS),
@@ -257,7 +263,7 @@ def inject_replica_faults(network):
         if not keeps_files:
             for path in Path(network.directory, machine).glob("pool*"):
                 path.unlink()
-        network.start_ring_server(machine, machines)
+        network.start_ring_server(machine, machines, *options)
     wait_for_ring(experiment)
     return experiment
 
@@ -283,6 +289,7 @@ SCHEDULES = {
     "host-network": inject_host_faults,
     "server-network": inject_server_faults,
     "replica-network": inject_replica_faults,
+    "partition-network": lambda network: inject_replica_faults(network, "--partitions=3"),
     "replica-replacement": replace_replicas,
 }
 

@@ -13,6 +13,9 @@ constexpr milliseconds kFastPollPeriod{20};
 // While there is no backup. One lost machine puts up to ten members into that state, on every host.
 constexpr milliseconds kDegradedPollPeriod{250};
 constexpr milliseconds kSlowPollPeriod{1000};
+// Beyond this count the slow period grows, so that the polls of an idle host do not. No
+// announcement is lost meanwhile, since it waits in the socket.
+constexpr int kPartitionsPerSlowPeriod = 4;
 // After the first primary has answered, the other listed addresses get this long to contradict it.
 constexpr milliseconds kFirstStatusTimeout{200};
 
@@ -148,7 +151,9 @@ bool ReplicaLocator::should_poll(const Server& server) const {
 
 milliseconds ReplicaLocator::choose_poll_period() {
   if (primary_ == nullptr || is_stalled()) return kFastPollPeriod;
-  return backup_sockets_.has_log() ? kSlowPollPeriod : kDegradedPollPeriod;
+  if (!backup_sockets_.has_log()) return kDegradedPollPeriod;
+  const int partition_count = identity_.is_partitioned != 0 ? identity_.member_count : 0;
+  return std::max(kSlowPollPeriod, kSlowPollPeriod * partition_count / kPartitionsPerSlowPeriod);
 }
 
 ReplicaLocator::Clock::time_point ReplicaLocator::run_poller(Server& server,
@@ -162,7 +167,10 @@ ReplicaLocator::Clock::time_point ReplicaLocator::run_poller(Server& server,
   if (is_polled) poll_server(server, stop_token);
   open_backup_socket(server, stop_token);
   lock.lock();
-  return Clock::now() + std::min(choose_poll_period(), kStallTimeout);
+  // The pollers of all members run at the same times, so that their thread wakes up once for all.
+  const Clock::time_point now = Clock::now();
+  return std::min(now + choose_poll_period(),
+                  now + kStallTimeout - now.time_since_epoch() % kStallTimeout);
 }
 
 void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_token) {
