@@ -32,12 +32,14 @@ TEST_F(PartitionCommitTest, CachedNameInUnwrittenPartitionIsValidated) {
   const InodeNumber moved_file = create_source_file(get_first());
   REQUIRE(get_first().rename({}, source_, "file", target_, "name", RenameMode::kReplace));
   REQUIRE(get_first().link({}, moved_file, source_, "link"));
-  REQUIRE(get_first().open_at({}, target_, "name", O_RDONLY, 0));
+  // The next truncation then finds every word in the cache, and sends only its commit.
+  File old_file = REQUIRE(get_first().open_at({}, target_, "name", O_WRONLY | O_TRUNC, 0));
+  REQUIRE(old_file.write({}, 0, get_bytes(kContent)));
 
   REQUIRE(get_second().unlink({}, target_, "name"));
   const InodeNumber new_file =
       REQUIRE(get_second().publish_file({}, target_, "name", 0644, get_bytes(kContent)));
-  REQUIRE(get_first().get_attributes({}, moved_file));
+  REQUIRE(old_file.write({}, 0, get_bytes(kContent)));
 
   const File file = REQUIRE(get_first().open_at({}, target_, "name", O_WRONLY | O_TRUNC, 0));
   EXPECT_EQ(file.get_initial_attributes().inode, new_file);
