@@ -36,4 +36,4 @@ A step back reaches the partitions one by one, so generations are now ordered, a
 **Limits.** The visits and the clearing of hazard slots outside the home share one thread, which waits through an outage of any partition. So does a monitor whose records are there. Heartbeats do not.
 A lone host sends all *P* requests of each tick.
 
-**Tests.** `RecordCopyTest` stops the author of each update at every access, and pauses each server for three leases.
+**Tests.** `RecordCopyTest` stops the author of each update at every access, and pauses each server for three leases. `PartitionedTimeTest` covers clocks that stood still, and a step back.
