@@ -76,8 +76,10 @@ TEST_P(HostFailureTest, KilledPublisherLosesNoConfirmedVersionAndLeaksNothing) {
   for (int round = 1; round <= 25; ++round) {
     HostProcess process(*pool_, publish_versions);
     // A joining host waits 2 s for a clock tick of the live hosts.
-    ASSERT_TRUE(
-        wait_until([&] { return first_->run_maintenance() && process.get_progress() > 0; }));
+    ASSERT_TRUE(wait_until([&] {
+      environment_.advance_time(1ms);
+      return first_->run_maintenance() && process.get_progress() > 0;
+    }));
     process.wait_for_progress(process.get_progress() + round);
     process.kill_process();
     const uint64_t confirmed = process.get_progress();
