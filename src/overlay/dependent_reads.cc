@@ -1,5 +1,6 @@
 #include "overlay/dependent_reads.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace poolfs {
@@ -141,6 +142,13 @@ void add_key_slot_hint(Transaction& txn, const KeyHash& hash, uint32_t position,
   }
 }
 
+// A slot with a write intent still shows its old value.
+bool may_hold_key(const KeyHash& hash, uint32_t position, std::span<const Word> bucket) {
+  return std::ranges::any_of(bucket.subspan(1), [&](const Word& word) {
+    return !is_clean(word) || get_slot_tag(word.value) == make_slot_tag(hash.fingerprint, position);
+  });
+}
+
 }  // namespace
 
 Result<void> scan_with_dependent_reads(Transaction& txn,
@@ -159,7 +167,8 @@ Result<void> scan_with_dependent_reads(Transaction& txn,
   return {};
 }
 
-Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys) {
+Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys,
+                           std::vector<ScannedAbsence>* absences) {
   const Layout& layout = txn.get_layout();
   struct Lookup {
     KeyHash hash;
@@ -182,6 +191,14 @@ Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys) {
     for (const uint32_t position : {0, 1})
       add_key_slot_hint(txn, hash, position, buckets[position]);
     add_inode_slot_hint(txn, snapshot, name_record);
+  }
+  for (size_t index = 0; absences != nullptr && index < keys.size(); ++index) {
+    const auto& [hash, buckets, name_record] = lookups[index];
+    const Word& version = buckets[0][0];
+    if (is_clean(version) && (version.value & ~make_mask(kFirstOverflowPosition)) == 0 &&
+        !may_hold_key(hash, 0, buckets[0]) && !may_hold_key(hash, 1, buckets[1])) {
+      absences->push_back({index, layout.get_bucket(hash.home_bucket), version});
+    }
   }
   return {};
 }

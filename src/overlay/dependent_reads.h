@@ -25,7 +25,15 @@ Result<void> scan_with_dependent_reads(Transaction& txn,
                                        std::span<const PoolOperation, 2> bucket_loads,
                                        RecordKind kind, const KeyHash& hash,
                                        DependentReadScope read_scope);
-// Runs the scans of many keys in one batch, so that their lookups need no further one.
-Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys);
+// A name is absent for as long as its bucket version has the word that preceded the scan (R5).
+struct ScannedAbsence {
+  size_t key_index = 0;
+  PoolOffset bucket_version{};
+  Word word;
+};
+// Runs the scans of many keys in one batch, so that the lookups of present keys need no further
+// one. `absences` gets the keys, in their order, that no slot can hold.
+Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys,
+                           std::vector<ScannedAbsence>* absences = nullptr);
 
 }  // namespace poolfs

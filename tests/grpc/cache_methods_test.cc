@@ -96,6 +96,9 @@ TEST_F(GrpcCacheTest, FindMissingBlobsUsesManyBlobsInFewRoundTrips) {
   std::string expected;
   for (int index = 1; index < 10'000; ++index) blobs.push_back(std::to_string(index));
   EXPECT_EQ(client_->find_missing(blobs)->missing_blob_digests_size(), 9'999);
+  store_blob("other");
+  const uint64_t miss_batch_count = count_round_trips(
+      [&] { EXPECT_EQ(client_->find_missing(blobs)->missing_blob_digests_size(), 9'999); });
   for (size_t index = 1; index < blobs.size(); ++index) {
     if (index % 3 != 0) store_blob(blobs[index]);
     if (index % 3 == 0 || index < 3) expected += compute_digest(blobs[index]).hash();
@@ -112,7 +115,9 @@ TEST_F(GrpcCacheTest, FindMissingBlobsUsesManyBlobsInFewRoundTrips) {
     for (const pb::Digest& digest : reply->missing_blob_digests()) missing += digest.hash();
   });
   EXPECT_TRUE(missing == expected);
-  fmt::print("batches: {} for {} digests\n", batch_count, blobs.size());
+  fmt::print("batches: {} if all blobs are missing, {} otherwise\n", miss_batch_count, batch_count);
+  EXPECT_LE(miss_batch_count, blobs.size() / 16);
+  EXPECT_LE(batch_count, blobs.size() / 8);
   for (size_t index = 4; index < blobs.size(); index += 3)
     ASSERT_GT(REQUIRE(other_.get_attributes(get_blob_path(blobs[index]))).last_use_time, min_time);
 }

@@ -136,6 +136,8 @@ TEST_F(GrpcListenerTest, ReloadsTheCertificate) {
   EXPECT_EQ(client.write_blob("blob").code, StatusCode::kOk);
   EXPECT_EQ(GrpcClient(url_.substr(url_.find(':'))).read_blob("blob").code,
             StatusCode::kUnavailable);
+  run_shell_checked("SSL_CERT_FILE=$1 $2 bench $3/cache --setup-only --shared-names 2",
+                    {get_path("certificate"), get_poolfs_binary(), url_});
   const std::string second = create_certificate();
   EXPECT_TRUE(wait_until([&] {
     return GrpcClient(url_, {.root_certificates = second}).read_blob("blob")->data() == "blob";

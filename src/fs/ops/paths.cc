@@ -136,17 +136,27 @@ class PathResolver {
   ResolvedPaths result_;
 };
 
-// Fetches the last name of each of `paths`, and its inode, in one round trip.
-Result<void> fetch_last_names(Context& context, std::span<const std::string> paths) {
+// Fetches the last name of each of `paths`, and its inode, in one round trip. Returns the names
+// that it has found to be absent, each with the index of its path.
+Result<std::vector<ScannedAbsence>> fetch_last_names(Context& context,
+                                                     std::span<const std::string> paths) {
+  std::vector<size_t> path_indices;
   std::pmr::vector<EntryKey> keys(context.txn.get_arena());
   for (const std::string& path : paths) {
     const auto location = find_parent(context, path);
     if (!location && is_unusable_file(location.error())) continue;
     const auto [parent, entry_name] = TRY(location);
+    path_indices.push_back(&path - paths.data());
     keys.push_back({RecordKind::kName, parent.record.number, entry_name,
                     get_name_partition(context.layout, parent, entry_name)});
   }
-  return fetch_entries(context.txn, keys);
+  std::vector<ScannedAbsence> absences;
+  TRY(fetch_entries(context.txn, keys, &absences));
+  // An image may have a name that the table lacks.
+  std::erase_if(absences,
+                [&](const auto& absence) { return is_base_inode(keys[absence.key_index].owner); });
+  for (ScannedAbsence& absence : absences) absence.key_index = path_indices[absence.key_index];
+  return absences;
 }
 
 Result<Inode> find_regular_file(Context& context, std::string_view path, bool requires_cache_tree,
@@ -267,11 +277,17 @@ Result<std::vector<std::optional<uint64_t>>> FileSystem::use_files(
   for (size_t start = 0; start < paths.size();) {
     const auto group = paths.subspan(start, std::min(paths.size() - start, kFilesPerLookup));
     const auto find_unused_inodes = [&](Context& context) -> Result<std::vector<InodeNumber>> {
-      if (volume_->is_remote()) TRY(fetch_last_names(context, group));
+      std::vector<ScannedAbsence> absences;
+      if (volume_->is_remote()) absences = TRY(fetch_last_names(context, group));
+      auto next_absence = absences.begin();
       sizes.resize(start);
       std::vector<InodeNumber> inodes;
       for (const std::string& path : group) {
         sizes.emplace_back();
+        if (next_absence != absences.end() && &group[next_absence->key_index] == &path) {
+          ++next_absence;
+          continue;
+        }
         const auto file = find_regular_file(context, path, true, DependentReadScope::kMetadata);
         if (!file && is_unusable_file(file.error())) continue;
         const Inode inode = TRY(file);
@@ -279,6 +295,10 @@ Result<std::vector<std::optional<uint64_t>>> FileSystem::use_files(
         sizes.back() = inode.record.size;
         if (needs_last_use(context, inode)) inodes.push_back(inode.record.number);
       }
+      // These come last, since the lookups above need no round trip while the read set is
+      // validated.
+      for (const ScannedAbsence& absence : absences)
+        TRY(context.txn.add_to_read_set(absence.bucket_version, absence.word));
       return inodes;
     };
     const auto result =

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <cstring>
+#include <fstream>
 #include <sstream>
 
 #include "common/net/http_connection.h"
@@ -101,7 +102,11 @@ class GrpcTarget final : public Target {
 
   // The gRPC library must start after the fork. The next operation reports a failure to connect.
   Result<void> open_root(const std::string& /*required_name*/) override {
-    client_ = TRY(rpc::CacheClient::open(url_, {.authorization = authorization_}));
+    rpc::ChannelOptions options{.authorization = authorization_};
+    // As for https://.
+    if (const char* path = getenv("SSL_CERT_FILE"))
+      std::getline(std::ifstream(path), options.root_certificates, '\0');
+    client_ = TRY(rpc::CacheClient::open(url_, options));
     std::ignore = client_.query_capabilities();
     return {};
   }

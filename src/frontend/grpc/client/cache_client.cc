@@ -34,7 +34,9 @@ MessageWriter start_action_request(std::string_view instance, Field field, std::
   return request;
 }
 
-int get_error_code(StatusCode code) {
+int get_error_code(const Status& status) {
+  const StatusCode code = status.code;
+  if (status.message.ends_with(kOverloadMessage)) return EBUSY;
   if (code == StatusCode::kNotFound) return ENOENT;
   if (code == StatusCode::kResourceExhausted) return ENOSPC;
   return code == StatusCode::kUnavailable ? EIO : EPROTO;
@@ -68,8 +70,8 @@ Result<std::string> CacheClient::call_method(std::string_view method,
     return message.has_value();
   });
   if (status.code == StatusCode::kOk) return text;
-  return make_error(get_error_code(status.code), "gRPC status {}: {}",
-                    static_cast<int>(status.code), status.message);
+  return make_error(get_error_code(status), "gRPC status {}: {}", static_cast<int>(status.code),
+                    status.message);
 }
 
 Result<void> CacheClient::query_capabilities() const {

@@ -6,8 +6,8 @@
 namespace poolfs::rpc {
 
 // Stores content under a key as a build tool would: as an action result with one output file, and
-// with SHA-256. A miss is ENOENT, RESOURCE_EXHAUSTED is ENOSPC, UNAVAILABLE is EIO, and any other
-// status is EPROTO. Thread-safe.
+// with SHA-256. A miss is ENOENT, RESOURCE_EXHAUSTED is ENOSPC, UNAVAILABLE is EIO or for overload
+// EBUSY, and any other status is EPROTO. Thread-safe.
 class CacheClient {
  public:
   // True for grpc:// and grpcs://.

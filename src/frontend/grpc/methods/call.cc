@@ -108,8 +108,7 @@ Result<Instance> Call::open_instance(ObjectPath root) {
   TRY(check_access(&root));
   AdmissionQueue& queue =
       mode_ == AccessMode::kWrite ? services_.change_queue : services_.read_queue;
-  if (queue.should_refuse_request())
-    return make_error(EBUSY, "the listener is overloaded; repeat the call later");
+  if (queue.should_refuse_request()) return make_error(EBUSY, "{}", kOverloadMessage);
   return Instance(services_.store, caller_, std::move(root), queue);
 }
 

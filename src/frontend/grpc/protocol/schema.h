@@ -93,6 +93,10 @@ enum Field : uint32_t {
   kQueryWriteStatusResponseComplete = 2,
 };
 
+// The end of the message of a call that poolfs has refused before any work.
+inline constexpr std::string_view kOverloadMessage =
+    "the listener is overloaded; repeat the call later";
+
 inline constexpr int64_t kIdentityCompressor = 0;
 inline constexpr int64_t kZstdCompressor = 1;
 inline constexpr int64_t kAbsoluteSymlinksAllowed = 2;
