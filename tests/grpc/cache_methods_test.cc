@@ -122,6 +122,18 @@ TEST_F(GrpcCacheTest, FindMissingBlobsUsesManyBlobsInFewRoundTrips) {
     ASSERT_GT(REQUIRE(other_.get_attributes(get_blob_path(blobs[index]))).last_use_time, min_time);
 }
 
+TEST_F(GrpcCacheTest, FindMissingBlobsSeesTheChangesOfAnotherHost) {
+  const std::vector<std::string> blobs = {"first", "second"};
+  store_blob("first");
+  EXPECT_EQ(client_->find_missing(blobs)->missing_blob_digests_size(), 1);
+  // The gateway has cached the directory, in which it would find only "first".
+  REQUIRE(other_.rename("cache/cas", "cache/previous"));
+  store_blob("second");
+  const auto reply = client_->find_missing(blobs);
+  ASSERT_EQ(reply->missing_blob_digests_size(), 1);
+  EXPECT_EQ(reply->missing_blob_digests(0).hash(), compute_digest("first").hash());
+}
+
 TEST_F(GrpcCacheTest, EachItemOfABatchHasItsOwnStatus) {
   const std::string zeros(1 << 20, '\0');
   pb::BatchUpdateBlobsRequest update;

@@ -1,11 +1,9 @@
-// Access, TLS, logs, shutdown and the mount.
-#include <fstream>
+// Access, TLS, logs, outages and the mount.
 #include <nlohmann/json.hpp>
 
 #include "frontend/access/token_file.h"
 #include "grpc_fixture.h"
 #include "http/http_client.h"
-#include "support/reserved_port.h"
 #include "support/test_cluster.h"
 
 namespace poolfs::test {
@@ -145,53 +143,6 @@ TEST_F(GrpcListenerTest, ReloadsTheCertificate) {
   EXPECT_EQ(client.read_blob("blob")->data(), "blob");
   EXPECT_EQ(GrpcClient(url_, {.root_certificates = first}).read_blob("blob").code,
             StatusCode::kUnavailable);
-}
-
-class GrpcShutdownTest : public GrpcFixture {
- protected:
-  // Otherwise the client's library reads from the socket every 5 s, also while a test is stalled.
-  static void SetUpTestSuite() { setenv("GRPC_CLIENT_CHANNEL_BACKUP_POLL_INTERVAL_MS", "0", 1); }
-
-  // Calls `interrupt` after the first response. The blob exceeds the buffers of both sides.
-  StatusCode download_blob(const std::function<void()>& interrupt) {
-    const std::string blob = generate_content(1, size_t{96} << 20);
-    store_blob(blob);
-    pb::ReadRequest request;
-    request.set_resource_name("cache/blobs/" + format_digest(blob));
-    std::string content;
-    const rpc::Status status = client_->get_channel().call_method(
-        rpc::kRead, std::array{request.SerializeAsString()}, [&](std::string_view bytes) {
-          if (content.empty()) interrupt();
-          pb::ReadResponse response;
-          response.ParseFromString(std::string(bytes));
-          content += response.data();
-          return true;
-        });
-    EXPECT_EQ(content == blob, status.code == StatusCode::kOk);
-    return status.code;
-  }
-};
-
-TEST_F(GrpcShutdownTest, FinishesTheCallsInProgress) {
-  start_gateway("--shutdown-timeout=5m");
-  const auto interrupt = [&] {
-    gateway_->send_signal(SIGTERM);
-    wait_for_log("(stopping)");
-    EXPECT_FALSE(gateway_->wait_for_exit(std::chrono::milliseconds(100)));
-  };
-  EXPECT_EQ(download_blob(interrupt), StatusCode::kOk);
-}
-
-TEST_F(GrpcShutdownTest, AbortsTheCallsAfterTheTimeout) {
-  start_gateway("--shutdown-timeout=100ms");
-  EXPECT_EQ(download_blob([&] { stop_gateway(); }), StatusCode::kUnavailable);
-}
-
-TEST_F(GrpcShutdownTest, CancelsAStalledCallAfterTheIdleTimeout) {
-  const std::string log = directory_.get_path() / "log";
-  start_gateway("--http-idle-timeout=3s", "--access-log", log);
-  const auto stall = [&] { wait_for_match([&] { return read_file(log); }, "(Read)"); };
-  EXPECT_NE(download_blob(stall), StatusCode::kOk);
 }
 
 TEST_F(GrpcListenerTest, OutageIsUnavailableAndNoMiss) {

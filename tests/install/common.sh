@@ -8,10 +8,11 @@ exit_with_error() {
   exit 1
 }
 
-# Runs the main job on two mounts.
+# Runs the main job on two mounts, which load the installed gRPC module.
 check_main_job() (
   local poolfs=$1/bin/poolfs cluster=$work_directory/cluster
-  "$poolfs" cluster up "$cluster" --hosts 2 --size 128M --force
+  "$poolfs" cluster up "$cluster" --hosts 2 --size 128M --force \
+    --mount-option=--grpc-listen=127.0.0.1:0
   # shellcheck disable=SC2064 # The variables are local.
   trap "${poolfs@Q} cluster down ${cluster@Q}" EXIT
   "$poolfs" bench "$cluster"/host[01] --duration 1s --sizes small --working-set 16M

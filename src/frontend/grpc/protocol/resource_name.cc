@@ -66,9 +66,8 @@ Result<ResourceName> parse_resource_name(std::string_view text, bool is_upload) 
   if (function == kBlake3DigestFunction) hash = take_name(text);
   const std::string_view size = take_name(text);
   if (size.empty() || (!is_upload && !text.empty())) return make_syntax_error();
-  return ResourceName{std::move(instance),
-                      TRY(make_digest(hash, parse_integer<int64_t>(size), function)),
-                      is_compressed};
+  Digest digest = TRY(make_digest(hash, parse_integer<int64_t>(size), function));
+  return ResourceName{std::move(instance), std::move(digest), is_compressed};
 }
 
 }  // namespace

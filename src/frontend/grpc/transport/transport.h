@@ -112,6 +112,6 @@ struct TransportModule {
 };
 
 // The module's only exported symbol, a TransportModule.
-inline constexpr const char* kModuleSymbol = "poolfs_grpc_module";
+inline constexpr const char* kModuleSymbol = "kPoolfsGrpcModule";
 
 }  // namespace poolfs::rpc

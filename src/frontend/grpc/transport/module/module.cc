@@ -1,8 +1,19 @@
 #include "frontend/grpc/transport/module/module.h"
 
+#include <absl/synchronization/mutex.h>
 #include <grpc/grpc.h>
 
 namespace poolfs::rpc {
+namespace {
+
+void initialize_library() {
+  // Debian's Abseil has its debug checks, which take a global lock to record each order of locks.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+  // It is never shut down, since that waits up to 10 s for one of its polling threads.
+  grpc_init();
+}
+
+}  // namespace
 
 grpc::ByteBuffer make_buffer(std::string message) {
   auto* owner = new std::string(std::move(message));
@@ -21,14 +32,13 @@ void copy_buffer(const grpc::ByteBuffer& buffer, std::string& message) {
     message.append(reinterpret_cast<const char*>(slice.begin()), slice.size());
 }
 
-// The library is never shut down, since that waits up to 10 s for one of its polling threads.
-extern "C" [[gnu::visibility("default")]] const TransportModule poolfs_grpc_module = {
+extern "C" [[gnu::visibility("default")]] const TransportModule kPoolfsGrpcModule = {
     [](TransportOptions options) {
-      grpc_init();
+      initialize_library();
       return start_server(std::move(options));
     },
     [](const ChannelOptions& options) {
-      grpc_init();
+      initialize_library();
       return open_channel(options);
     }};
 
