@@ -21,12 +21,14 @@ int __tsan_get_report_thread(const void* report, size_t index, int* thread, uint
 
 // These calls allocate an object of the runtime. It is freed when any table reuses the descriptor's
 // number, and that report has no location. The frames are named `__interceptor_NAME`.
-// The runtime cannot see the synchronization of the gRPC library, which has no instrumentation.
+// The runtime cannot see the synchronization of the gRPC library, which has no instrumentation
+// and calls Abseil and OpenSSL.
 // Nor can it see that of the loader, which frees the thread-local storage of that library.
 extern "C" const char* __tsan_default_suppressions() {
   return "race_top:_pipe2$\nrace_top:_socketpair$\nrace_top:_eventfd$\nrace_top:_epoll_create1$\n"
          "called_from_lib:libgrpc.so\ncalled_from_lib:libgrpc++.so\ncalled_from_lib:libgpr.so\n"
-         "race:libpoolfs-grpc.so\nrace:libgrpc\nrace:libgpr\nrace:libabsl_\nrace:_dl_deallocate_tls";
+         "race:libpoolfs-grpc.so\nrace:libgrpc\nrace:libgpr\nrace:libabsl_\n"
+         "race:libcrypto.so\nrace:libssl.so\nrace:_dl_deallocate_tls";
 }
 
 namespace {

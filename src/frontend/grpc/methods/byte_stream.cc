@@ -128,7 +128,7 @@ Result<std::string> write_stream(Call& call) {
   return make_error(ECONNABORTED, "the upload has ended without finish_write, and is discarded");
 }
 
-// Bazel would give up the upload after NOT_FOUND.
+// Bazel would take NOT_FOUND as a failed query, and not as an upload to start again.
 Result<std::string> query_write_status(Call& call) {
   const MessageReader request = TRY(call.read_request());
   const ResourceName name = TRY(parse_upload_name(request.get_bytes(kRequestResourceName)));

@@ -1,6 +1,6 @@
 # The only code that links the gRPC library, which would double the startup time of every command.
 # The library lacks AddressSanitizer's instrumentation, so its inline functions here must lack it too.
-# ThreadSanitizer's gives each stack a frame of the module, which its suppressions need.
+# ThreadSanitizer's gives most stacks a frame of the module, which its suppressions match.
 add_library(poolfs_grpc MODULE ${grpc_module_sources})
 target_include_directories(poolfs_grpc PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_options(poolfs_grpc PRIVATE -fno-sanitize=address,undefined -fvisibility=hidden)
