@@ -4,6 +4,7 @@ delay its removal, and keep working meanwhile. The removal succeeds once they ha
 import errno
 import os
 import subprocess
+import time
 
 from operator_harness import get_stat_errno, list_mounts, read_file, run_test, wait_until
 
@@ -23,7 +24,7 @@ def check_behaviour(fixture):
     images = f"{root}/images"
     fixture.create_image_directory(root)
     # A mount visits the latest image first, so it releases `idle` after it has tried the rest.
-    for name in ["idle", *NAMES]:
+    for name in ["idle", "unused", *NAMES]:
         fixture.add_image(pool, f"images/{name}", {"directory/file": name.encode()})
         read_file(f"{images}/{name}/directory/file")
     descriptor = os.open(f"{images}/open/directory/file", os.O_RDONLY)
@@ -32,6 +33,12 @@ def check_behaviour(fixture):
     os.mkdir(target)
     subprocess.run(["mount", "--bind", f"{images}/bound", target], check=True)
     subprocess.run(["mount", "-t", "tmpfs", "none", f"{images}/covered/directory"], check=True)
+
+    time.sleep(4)
+    start_time = time.monotonic()
+    assert fixture.remove_image(pool, "images/unused", "--idle", "4s").returncode == 0
+    if time.monotonic() - start_time < 4:
+        return "the idle time began before the removal, when a job could still resolve the name"
 
     for name in NAMES:
         idle_time = "1h" if name == "recent" else "0"

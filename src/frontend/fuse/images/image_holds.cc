@@ -105,6 +105,12 @@ void ImageHolds::record_use(InodeNumber inode) {
   update_use(inode, [](Use& use) { use.last_time = Clock::now(); });
 }
 
+void ImageHolds::record_retirement(InodeNumber inode) {
+  update_use(inode, [](Use& use) {
+    if (!std::exchange(use.is_retiring, true)) use.last_time = Clock::now();
+  });
+}
+
 std::map<uint32_t, ImageHolds::Use> ImageHolds::copy_uses() {
   const std::scoped_lock lock(mutex_);
   std::map<uint32_t, Use> uses;

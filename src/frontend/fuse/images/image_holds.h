@@ -25,6 +25,7 @@ class ImageHolds {
   struct Use {
     uint64_t lookup_count = 0;  // Of all its nodes, including the replies that are being prepared.
     Clock::time_point last_time;
+    bool is_retiring = false;
     std::set<Name> names{};  // Under which the kernel may have the root.
   };
   // Counts as one lookup.
@@ -37,13 +38,15 @@ class ImageHolds {
   // Releases the images if the kernel has destroyed the superblock. Otherwise their holder is lost.
   ~ImageHolds();
 
-  // These five do nothing unless `inode` belongs to an image.
+  // These six do nothing unless `inode` belongs to an image.
   // Must precede add_lookup(), unless the request's own node is in the same image.
   Result<Reference> acquire_reference(InodeNumber inode, const std::stop_token& stop_token);
   void add_lookup(InodeNumber inode);
   void forget_lookups(InodeNumber inode, uint64_t lookup_count);
   void record_name(InodeNumber inode, const BindingKey& key);
   void record_use(InodeNumber inode);
+  // The first call counts as a use: a job may have just resolved the name from the kernel's cache.
+  void record_retirement(InodeNumber inode);
 
   // Returns the images that have lookups, by index.
   std::map<uint32_t, Use> copy_uses();

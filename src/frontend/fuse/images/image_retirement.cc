@@ -62,6 +62,7 @@ Result<void> PoolHandler::drop_idle_image(const ImageRecord& image,
                                           const std::stop_token& stop_token) {
   const auto index = static_cast<uint32_t>(image.index);
   const InodeNumber root = image.get_inode_number(kRootInode);
+  image_holds_->record_retirement(root);
   const ImageHolds::Use use = image_holds_->copy_uses()[index];
   const std::chrono::seconds idle_time(image.is_revoked() ? 0 : image.idle_seconds);
   if (use.lookup_count == 0 || Clock::now() - use.last_time < idle_time) return {};
