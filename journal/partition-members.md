@@ -51,3 +51,20 @@ A write to another partition raises the restarted member's *previous* run until 
   The verifier has connections of its own.
 - The verifier first *stored* the verified run word. The simulator reported a plain store to a shared word in the first seeds, and it is now a CAS.
 - A test that writes `temporary` and renames it filled one of 12 partitions with all its files, since an inode is created in its first name's partition. Real clients use unique temporary names.
+
+## Measurements
+
+All ran as processes on one loaded machine, once each, with two copies.
+
+| Machines; partitions | Formatting | A server's threads; descriptors | An idle gateway's threads; descriptors |
+|---|---|---|---|
+| 8; 16, for 15 hosts | 0.4 s | 66; 109 | 11; 83 |
+| 16; 64, for 128 hosts | 2.6 s | 98; 159 | 11; 272 |
+
+A server divides its default 16 event loops among its primaries. Without that, the second row would have had 128 event loops instead of 32.
+
+An idle host polled both replicas of every member once a second, which is 128 requests with 64 partitions. The period now grows with the count, to 8 requests a second in all, and the pollers
+wake up together. That took the idle gateway with 64 partitions from 22 to 14 ms of CPU time a second.
+
+The fault test passes on partitioned pools, except where it fills the pool. `exhaust-data`, `exhaust-records` and `full-pool-faults` require that no call is refused below 7/8 of the
+*pool's* capacity, and were refused from 45% on, because their few directories outside a cache tree were in one partition each.

@@ -3,8 +3,10 @@
 
 #include <cstring>
 
+#include "admin/pool_member.h"
 #include "format/superblock.h"
 #include "pool/mapped/file_lock.h"
+#include "poolfs/admin.h"
 #include "support/commands.h"
 #include "support/paths.h"
 #include "support/result_assertions.h"
@@ -28,15 +30,17 @@ class FormatVersion2Test : public testing::Test {
     return run_shell(R"(export LC_ALL=C; cd "$1"; )" + script, {mount_point_});
   }
 
-  void expect_intact_pool(const std::string& location, const std::string& name) const {
+  void expect_intact_pool(const std::string& location, const std::string& name,
+                          const std::vector<std::string>& immutable_paths = {
+                              "cache/leased/object", "cache/put/object"}) const {
     run_poolfs_checked({"fsck", location});
     const auto daemon = spawn_poolfs({"mount", "--foreground", location, mount_point_});
     wait_for_match([&] { return daemon->read_standard_error(); }, "(mounted) ");
     EXPECT_EQ(run_shell_checked(R"("$@")", {source_directory_ / "describe-tree", mount_point_}),
               read_file(source_directory_ / (name + ".manifest")));
 
-    for (const char* write : {"echo >cache/leased/object", "echo >cache/put/object"}) {
-      EXPECT_THAT(run_in_mount(write).standard_error, HasSubstr("not permitted")) << write;
+    for (const std::string& path : immutable_paths) {
+      EXPECT_THAT(run_in_mount("echo >" + path).standard_error, HasSubstr("not permitted")) << path;
     }
     EXPECT_THAT(run_in_mount("rmdir pinned/inner").standard_error, HasSubstr("busy"));
     const ProcessResult changes = run_in_mount(R"(
@@ -51,7 +55,19 @@ class FormatVersion2Test : public testing::Test {
     run_poolfs_checked({"fsck", location});
   }
 
+  // Returns the pool's URL.
+  std::string serve_members(uint32_t member_count) {
+    std::string url;
+    for (uint32_t index = 0; index < member_count; ++index) {
+      servers_.push_back(
+          spawn_poolfs({"serve", get_member_path(pool_path_, index), "--listen=127.0.0.1:0"}));
+      url += (url.empty() ? "" : ",") + wait_for_server_url(*servers_.back());
+    }
+    return url;
+  }
+
   TemporaryDirectory directory_;
+  std::vector<std::unique_ptr<ChildProcess>> servers_;
   const std::string pool_path_ = directory_.get_path() / "pool";
   const std::filesystem::path mount_point_ = directory_.get_path() / "mount";
   const std::filesystem::path source_directory_ = get_source_directory() / "tests/format";
@@ -118,16 +134,22 @@ TEST_F(FormatVersion2Test, FirstHostRefusesToJoinBesideAnOlderServer) {
 // Its member 0 has stripes, unlike that of a new pool with five members.
 TEST_F(FormatVersion2Test, StripedPoolOpensAfterItsKilledHostIsFenced) {
   extract_fixture("version2.striped");
-  std::vector<std::unique_ptr<ChildProcess>> servers;
-  std::string url;
-  for (const char* suffix : {"", "1", "2", "3", "4"}) {
-    servers.push_back(spawn_poolfs({"serve", pool_path_ + suffix, "--listen=127.0.0.1:0"}));
-    url += (url.empty() ? "" : ",") + wait_for_server_url(*servers.back());
-  }
+  const std::string url = serve_members(5);
   ASSERT_THAT(run_poolfs({"mount", url, mount_point_}).standard_error,
               HasSubstr("host 0 runs an older version"));
   run_poolfs_checked({"fence", url, "0"});
   expect_intact_pool(url, "version2.striped");
+}
+
+// From `write-mounted-fixture POOLFS version2.partitioned --partitions 3 --max-hosts 3` of 1.3.0.
+TEST_F(FormatVersion2Test, PartitionedPoolOpensAfterItsKilledHostIsFenced) {
+  extract_fixture("version2.partitioned");
+  const std::string url = serve_members(3);
+  const PoolStatus status = REQUIRE(open_pool(url).and_then(read_pool_status));
+  ASSERT_EQ(status.hosts.size(), 1);
+  run_poolfs_checked({"fence", url, std::to_string(status.hosts[0].index)});
+  // In that version, a rename makes only a cache entry immutable.
+  expect_intact_pool(url, "version2.partitioned", {"cache/put/object"});
 }
 
 }  // namespace
