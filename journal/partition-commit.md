@@ -27,7 +27,7 @@ All segments go out at once, each places its write intents and then swaps a vote
 so it swaps that vote to no. That alone is not lock-free, so only the first two attempts vote.
 
 The plan stored a nonce and each vote word's previous content in the descriptor. Neither is needed: a worker's sequence only grows, so a helper swaps any lower number, and a higher one
-means that the cleanup is over. That argument needs one rule. **Only a host that has seen a write intent may write a vote of no.** The first draft had the owner force the votes
+means that the cleanup is over. That argument needs one rule. **Only a host that has seen a write intent may write a vote of no.** The first design had the owner force the votes
 after a broken connection. If no segment had arrived and the owner then died, its successor would have reused that ID, and found a no that it could overwrite with a yes while a helper rolled back.
 The owner now only loads the votes, which are final once the server has closed the connection.
 

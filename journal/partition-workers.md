@@ -62,8 +62,8 @@ Four hosts with four clients each, small objects in one directory, 8 members as 
 | | Operations/s: striped; partitioned | Busiest: striped; partitioned |
 |---|---|---|
 | HTTP, one copy | 94,700; 102,000 | 5.6; 1.16 |
-| HTTP, two copies | 36,400; 49,600 | 5.3; 1.09 |
+| HTTP, two copies | 36,400; 49,600 | 5.3; 1.10 |
 | Mounts, one copy | 29,200; 25,700 | 6.6; 1.09 |
-| Mounts, two copies | 12,300; 9,100 | 6.5; 1.08 |
+| Mounts, two copies | 12,300; 9,100 | 6.5; 1.10 |
 
 Mounts are slower here, since most of their renames [change two partitions](partition-commit.md), and no server is saturated.
