@@ -57,3 +57,9 @@ Two of those were missed at first, because the model's next transaction loaded b
 
 The random seeds catch three defect patches. They missed the fourth, a commit that skips the comparisons in partitions that it only reads: almost every attempt sends some read batch,
 which compares everything. A directed test truncates a file by a stale name, with all words cached.
+
+## The directory move word
+
+The plan left this word in partition 0, since no HTTP request needs it. But a mount loads it with every `stat` of a directory, to learn of renames, and ccache calls that twice for each store.
+A trace of `poolfs bench --pattern ccache` showed 3.65 batches for that request against 1, and each needed the same server. Every partition now has the word, and a rename of a directory writes all of them.
+That rename therefore needs every partition, and takes about 4 requests to each.

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include "format/records.h"
+#include "fs/mount_support.h"
 #include "simulation/partition_fixture.h"
 
 namespace poolfs::simulation {
@@ -58,6 +59,32 @@ TEST_F(PartitionCommitTest, RenameBetweenPartitionsTakesTwoBatches) {
   // Some renames also fetch a page, refill a reservation, or guess a slot that is in use.
   std::ranges::sort(batch_counts);
   EXPECT_EQ(batch_counts[batch_counts.size() / 2], 2U) << testing::PrintToString(batch_counts);
+}
+
+TEST_F(PartitionCommitTest, DirectoryShowsRenamesWithoutAnotherPartition) {
+  const auto get_version = [&](InodeNumber directory) {
+    return REQUIRE(MountSupport::get_directory_state(get_second(), {}, directory)).rename_version;
+  };
+  const auto count_requests = [&](InodeNumber directory) {
+    uint64_t count = 0;
+    for (const SimulatedServer& server : cluster_.get_simulator().get_servers()) {
+      if (PartitionIndex{server.get_member_index()} != get_partition(directory))
+        count += server.get_request_count();
+    }
+    return count;
+  };
+  const auto old_version = get_version(source_);
+  EXPECT_EQ(get_version(target_), old_version);
+  make_directory(source_, "old");
+  REQUIRE(get_first().rename({}, source_, "old", source_, "new", RenameMode::kReplace));
+  const uint64_t new_version =
+      REQUIRE(MountSupport::get_directory_rename_version(get_second(), {}));
+  EXPECT_NE(old_version, new_version);
+  for (const InodeNumber directory : {source_, target_}) {
+    const uint64_t initial_count = count_requests(directory);
+    EXPECT_EQ(get_version(directory), new_version);
+    EXPECT_EQ(count_requests(directory), initial_count);
+  }
 }
 
 }  // namespace

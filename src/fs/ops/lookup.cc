@@ -2,6 +2,7 @@
 #include "fs/ops/lookup.h"
 
 #include "fs/data/file_data.h"
+#include "fs/directory/move_word.h"
 #include "fs/directory/names.h"
 #include "fs/directory/placement.h"
 #include "fs/inode/attribute_record.h"
@@ -125,12 +126,12 @@ Result<DirectoryState> MountSupport::get_directory_state(FileSystem& file_system
       caller, Access::kRead, [&](Context& context) -> Result<DirectoryState> {
         const Inode inode = TRY(load_inode(context, directory));
         if (inode.is_sealed) return DirectoryState{TRY(load_attributes(context, inode)), {}};
-        const PoolOffset address = context.layout.get_directory_move_word();
+        const PoolOffset address = get_move_word(context.layout, inode.get_partition());
         context.txn.refresh(address);
         const Attributes attributes = TRY(load_attributes(context, inode));
         const std::span<const Word> words = TRY(context.txn.sample(address, 1));
         TRY(context.txn.validate());
-        return DirectoryState{attributes, TRY(context.txn.resolve(address, words[0])).tag};
+        return DirectoryState{attributes, get_rename_version(context.layout, words[0])};
       });
 }
 

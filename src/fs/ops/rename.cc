@@ -3,6 +3,7 @@
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/data/extent_tree.h"
 #include "fs/directory/ancestors.h"
+#include "fs/directory/move_word.h"
 #include "fs/directory/names.h"
 #include "fs/directory/path_guards.h"
 #include "fs/directory/placement.h"
@@ -86,11 +87,9 @@ Result<void> move_inode(Context& context, Inode& inode, const Side& origin,
                         const Side& destination) {
   const Inode& parent = destination.directory;
   if (inode.is_directory()) {
-    // R2: every move of a directory writes this word. Otherwise "a into b" and "b into a" could
-    // both pass is_ancestor() and commit, which would form a cycle. The word's new transaction ID
-    // also tells the mounts that a directory has a new path. Its value counts the moves.
-    const PoolOffset move_word = context.layout.get_directory_move_word();
-    TRY(context.txn.store(move_word, TRY(context.txn.load(move_word)) + 1));
+    // R2: every move of a directory writes the move word. Otherwise "a into b" and "b into a" could
+    // both pass is_ancestor() and commit, which would form a cycle.
+    TRY(count_directory_move(context.txn));
     // The record is stored even if it is unchanged. A concurrent pin writes the same table slot, so
     // a pinned directory is never renamed.
     inode.record.parent = parent.record.number;
@@ -180,7 +179,11 @@ Result<uint64_t> MountSupport::get_directory_rename_version(FileSystem& file_sys
                                                             const Caller& caller) {
   return file_system.volume_->run_with_connection(
       caller.stop_token, [](ReconnectingConnection& connection) -> Result<uint64_t> {
-        return TRY(load_word(connection, connection.get_layout().get_directory_move_word())).tag;
+        const Layout& layout = connection.get_layout();
+        const PartitionIndex partition =
+            layout.get_home_partition(connection.get_pool_context().host.value_or(HostIndex{}));
+        return get_rename_version(layout,
+                                  TRY(load_word(connection, get_move_word(layout, partition))));
       });
 }
 
