@@ -26,3 +26,13 @@ With 256 real hosts and three server machines on one loaded machine, five bursts
 **Cost.** A host with a high index can add shards for indices that no host has. An unused shard takes 64 bytes, and one load in each `stat` and listing.
 
 **Test.** `tests/simulation/write_burst_test.cc` counts the batches of 128 hosts, and fails without the fix.
+
+## Partitioned pools
+
+Hosts of a partitioned pool get random indices, so two conflicts among a few hosts would have added about 128 shards to a copy. There the table grows at most to the host count divided by the number of copies, or to twice its size.
+In the simulator, without any host count, a distributed directory took these batches for each publication:
+
+| Hosts | 64 | 256 | 512 |
+|---|--:|--:|--:|
+| 2 partitions | 31 | 37 | 44 |
+| 8 partitions | 28 | 30 | 37 |

@@ -7,13 +7,14 @@ namespace poolfs::simulation {
 namespace {
 
 // Returns the mean number of batches for each host's publication.
-double measure_burst(uint32_t host_count) {
+double measure_burst(uint32_t host_count, uint32_t partition_count) {
   Cluster cluster({.simulator = {.scheduler = {.policy = SchedulePolicy::kRandom,
                                                .switch_period = 1000,
                                                .step_duration = std::chrono::nanoseconds(1)},
                                  .is_remote = true,
                                  .mean_batch_delay = std::chrono::milliseconds(1)},
                    .format = {.max_hosts = host_count,
+                              .partition_count = partition_count,
                               .workers_per_host = 1,
                               .hazard_slots_per_host = 1,
                               .removal_log_capacity = 2,
@@ -58,7 +59,11 @@ double measure_burst(uint32_t host_count) {
 
 TEST(WriteBurstTest, BatchesOfAPublicationDoNotGrowWithTheHostCount) {
   // About 30, refills included. It is over 150 if each commit adds only one shard.
-  EXPECT_LE(measure_burst(128), 50);
+  EXPECT_LE(measure_burst(128, 1), 50);
+}
+
+TEST(WriteBurstTest, DistributedDirectoryNeedsNoMoreBatches) {
+  EXPECT_LE(measure_burst(128, 2), 50);
 }
 
 }  // namespace

@@ -39,11 +39,20 @@ bool try_lock_shard(Context& context, uint32_t line) {
 
 uint32_t get_shard_owner(uint32_t host) { return host % kMaxDirectoryShardCount + 1; }
 
+// The hosts of a partitioned pool have random indices, so a high index does not show that there are
+// many. The host count may be out of date, so the table may always double.
+size_t get_max_burst_shard_count(Context& context, const Inode& directory, size_t shard_count) {
+  if (!context.layout.is_partitioned()) return kMaxDirectoryShardCount;
+  const size_t copy_count = directory.is_distributed() ? context.layout.get_partition_count() : 1;
+  const size_t writer_count = context.volume.get_membership().get_host_count() / copy_count;
+  return std::min<size_t>(std::max(writer_count, 2 * shard_count), kMaxDirectoryShardCount);
+}
+
 // Returns the owners of the shards that this attempt should add, starting with this host.
 //
 // Only one change of the shard table commits in each round trip. So if many hosts start to write at
 // once, most of them leave the table alone, and a few add the shards of all lower host indices too.
-std::pmr::vector<uint32_t> select_new_owners(Context& context,
+std::pmr::vector<uint32_t> select_new_owners(Context& context, const Inode& directory,
                                              std::span<const ShardTableEntry> shards,
                                              size_t own_shard_count) {
   std::pmr::vector<uint32_t> owners(context.txn.get_arena());
@@ -60,8 +69,9 @@ std::pmr::vector<uint32_t> select_new_owners(Context& context,
   }
   owners.push_back(get_shard_owner(host));
   if (!is_burst || shards.empty()) return owners;
-  for (uint32_t other = 0; other < std::min(host, kMaxDirectoryShardCount) &&
-                           shards.size() + owners.size() < kMaxDirectoryShardCount;
+  const size_t max_count = get_max_burst_shard_count(context, directory, shards.size());
+  for (uint32_t other = 0;
+       other < std::min(host, kMaxDirectoryShardCount) && shards.size() + owners.size() < max_count;
        ++other) {
     const uint32_t owner = get_shard_owner(other);
     if (owner != owners.front() && std::ranges::count(shards, owner, &ShardTableEntry::owner) == 0)
@@ -104,7 +114,7 @@ Result<std::pair<uint32_t, uint32_t>> choose_shard(Context& context, const Inode
     }
     if (context.worker.connection.generate_random() % ++own_shard_count == 0) shared_index = index;
   }
-  const auto new_owners = select_new_owners(context, shards, own_shard_count);
+  const auto new_owners = select_new_owners(context, directory, shards, own_shard_count);
   if (!shards.empty() &&
       (new_owners.empty() ||
        !TRY(has_space_for_shards(context, directory, shards.size(), new_owners.size())))) {
@@ -350,6 +360,10 @@ Result<void> require_removable_directory(Context& context, const Inode& director
   TRY(fetch_shard_tables(context, copies));
   uint64_t counts = base_entry_count;
   for (const Inode& copy : copies) {
+    // The first copy gets a round trip of its own, which decides in a large directory.
+    if (&copy - copies.data() == 1) {
+      for (const Inode& other : std::span(copies).subspan(2)) TRY(refresh_shards(context, other));
+    }
     for (const ShardTableEntry& shard : TRY(refresh_shards(context, copy))) {
       counts +=
           TRY(context.txn.load(get_shard_word(context.layout, shard.line, kShardEntryCountWord)));

@@ -41,13 +41,18 @@ template <typename Initializer>
 Result<Attributes> create_child(Volume& volume, const Caller& caller, InodeNumber parent,
                                 std::string_view entry_name, uint32_t mode,
                                 const Initializer& initialize) {
+  // The decision loads a word of every partition, so the attempts after refills reuse it.
+  std::optional<bool> should_distribute;
   return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
     prefetch_creation(context, parent, entry_name);
     Inode directory = TRY(load_parent(context, parent, entry_name));
     Name name = TRY(find_absent_name(context, directory, entry_name));
     Inode inode = TRY(make_child_inode(context, directory, entry_name, mode));
     TRY(initialize(context, inode));
-    return insert_child(context, directory, name, inode);
+    if (!should_distribute.has_value())
+      should_distribute =
+          S_ISDIR(mode) && TRY(should_distribute_new_directory(context, directory, name));
+    return insert_child(context, directory, name, inode, *should_distribute);
   });
 }
 
@@ -96,11 +101,10 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory,
   return inode;
 }
 
-Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, Inode& inode) {
-  const bool is_distributed =
-      inode.is_directory() && TRY(should_distribute_new_directory(context, directory, name));
+Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, Inode& inode,
+                                bool should_distribute) {
   TRY(store_inode(context, inode));
-  if (is_distributed) TRY(distribute_directory(context, inode, name.entry_name));
+  if (should_distribute) TRY(distribute_directory(context, inode, name.entry_name));
   TRY(bind_name(context, TRY(enter_shard(context, directory, name.partition)), name, inode));
   context.effects.cache_event = {name.cache_tree, CacheEvent::kNone,
                                  context.caller.looks_up_new_names};

@@ -14,6 +14,7 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory,
 std::pair<uint32_t, uint32_t> compute_child_mode_and_group(const Caller& caller,
                                                            const Inode& directory, uint32_t mode);
 // Stores a new `inode` under `name`, and returns its attributes.
-Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, Inode& inode);
+Result<Attributes> insert_child(Context& context, Inode& directory, Name& name, Inode& inode,
+                                bool should_distribute = false);
 
 }  // namespace poolfs

@@ -109,7 +109,10 @@ Result<InodeNumber> try_restore_directory(Context& context, InodeNumber parent_n
   if (!TRY(try_assign_tree(context, directory, parent_tree, is_tree_root, is_independent)))
     return kNoInode;
   if (name) set_directory_name(directory, entry_name);
-  if (is_new) return TRY(insert_child(context, parent, *name, directory)).inode;
+  if (is_new) {
+    const bool is_hot = TRY(should_distribute_child(context, parent, entry_name, /*exists=*/false));
+    return TRY(insert_child(context, parent, *name, directory, is_hot)).inode;
+  }
   if (std::pair(record.cache_tree, record.is_independent()) != old_state) {
     record.set_flag(kInvalidating);
     TRY(store_inode(context, directory));

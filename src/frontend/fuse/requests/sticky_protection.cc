@@ -32,8 +32,9 @@ Result<void> PoolHandler::check_sticky_protection(const RequestContext& context,
 Result<std::optional<int>> PoolHandler::find_sticky_level(const RequestContext& context,
                                                           uint64_t parent_id, uint32_t owner) {
   if (owner == context.caller.uid) return std::nullopt;
+  // The mode and the owner suffice, and get_attributes() would load every shard of the directory.
   const Attributes parent =
-      TRY(file_system_.get_attributes(context.caller, nodes_.get_info(parent_id).inode));
+      TRY(file_system_.resolve_paths(context.caller, {nodes_.get_info(parent_id).inode})).directory;
   return find_sticky_protection_level(parent, owner, context.caller.uid);
 }
 
