@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include "fs/directory/placement.h"
+#include "fs/transfer_support.h"
 #include "simulation/scenario.h"
 #include "simulation/test_scale.h"
 
@@ -33,7 +35,11 @@ class RemovalScenario : public Scenario {
     for (int index = 0;; ++index) {
       File file = TRY(host.open_at({}, directory_, make_name(index), O_WRONLY | O_CREAT, 0644));
       TRY(file.write({}, 0, content));
-      const Usage blocks = TRY(host.get_space_usage({})).data_blocks;
+      const Usage blocks =
+          TRY(TransferSupport::get_volume(host).run_with_connection({}, [&](ReconnectingConnection&
+                                                                                connection) {
+            return load_partition_usage(connection, PartitionSet::make(get_entry_partition()));
+          })).front()[Heap::kData];
       if (remover != Remover::kBudget || blocks.capacity - blocks.used < 12) break;
     }
     const Attributes file = TRY(host.lookup({}, directory_, make_name(0)));
@@ -44,6 +50,12 @@ class RemovalScenario : public Scenario {
 
   Result<void> remove_entries(Remover remover) {
     FileSystem& host = *victim_host.file_system;
+    if (remover == Remover::kBudget && cluster.get_layout().is_partitioned()) {
+      // The pool as a whole has space, so only a write to the full partition evicts.
+      TRY(host.publish_file({}, directory_, make_name(99), 0644,
+                            std::vector<std::byte>(20 * kBlockSize)));
+      return {};
+    }
     if (remover == Remover::kBudget) return host.run_maintenance();
     return host.unlink_cache_entry({}, directory_, make_name(0), condition_, scope_,
                                    /*ignores_use=*/false);
@@ -78,7 +90,22 @@ class RemovalScenario : public Scenario {
   }
 
  private:
-  static std::string make_name(int index) { return fmt::format("{:064}", index); }
+  // All entries are in this partition, which is not the home of the tree's root if there are
+  // several.
+  PartitionIndex get_entry_partition() const {
+    const Layout& layout = cluster.get_layout();
+    return PartitionIndex((to_integer(layout.get_home_partition(tree_)) + 1) %
+                          layout.get_partition_count());
+  }
+
+  std::string make_name(int index) const {
+    for (int number = 0;; ++number) {
+      std::string name = fmt::format("{:064}", number);
+      if (hash_name_to_partition(cluster.get_layout(), directory_, name) == get_entry_partition() &&
+          index-- == 0)
+        return name;
+    }
+  }
 
   Result<InodeNumber> add_directory(InodeNumber parent, std::string_view name) {
     return TRY(victim_host.file_system->make_directory({}, parent, name, ACCESSPERMS)).inode;
@@ -94,14 +121,12 @@ class RemovalScenario : public Scenario {
   std::optional<File> open_file_;
 };
 
-class RemovalRaceTest : public testing::TestWithParam<std::tuple<Remover, Change, bool>> {};
-
-TEST_P(RemovalRaceTest, FileThatOutlastsTheChangeStays) {
-  const Remover remover = std::get<Remover>(GetParam());
+void explore_removal(Remover remover, Change change, bool is_remote, Partitioning partitioning) {
+  const uint64_t sampling_period = kSamplingPeriod * (partitioning == Partitioning::kNone ? 1 : 17);
   bool is_paused = true;
-  for (uint64_t access_index = 0; is_paused; access_index += kSamplingPeriod) {
+  for (uint64_t access_index = 0; is_paused; access_index += sampling_period) {
     SCOPED_TRACE(fmt::format("before access {}", access_index));
-    RemovalScenario scenario(std::get<bool>(GetParam()));
+    RemovalScenario scenario(is_remote, 1, 3, 1, 0, Scenario::kDefaultBucketCount, partitioning);
     const auto prepare_removal = [&](Scenario&) {
       scenario.cluster.report_error(scenario.create_entries(remover));
       return [&] { std::ignore = scenario.remove_entries(remover); };
@@ -113,7 +138,7 @@ TEST_P(RemovalRaceTest, FileThatOutlastsTheChangeStays) {
     });
     bool had_entry = false;
     scenario.run_as_survivor([&] {
-      scenario.cluster.report_error(scenario.apply_change(std::get<Change>(GetParam())));
+      scenario.cluster.report_error(scenario.apply_change(change));
       had_entry = scenario.has_oldest_entry();
     });
     if (is_paused) scenario.victim_host.process.resume();
@@ -128,6 +153,25 @@ TEST_P(RemovalRaceTest, FileThatOutlastsTheChangeStays) {
     ASSERT_TRUE(result) << describe_error(result.error());
     ASSERT_EQ(has_entry, is_paused && had_entry);
   }
+}
+
+class RemovalRaceTest : public testing::TestWithParam<std::tuple<Remover, Change, bool>> {};
+
+TEST_P(RemovalRaceTest, FileThatOutlastsTheChangeStays) {
+  const auto [remover, change, is_remote] = GetParam();
+  explore_removal(remover, change, is_remote, Partitioning::kNone);
+}
+
+TEST(DistributedRemovalRaceTest, EvictionAndRenameOfItsDirectory) {
+  explore_removal(Remover::kBudget, Change::kRenameDirectory, true, Partitioning::kDistributed);
+}
+
+TEST(DistributedRemovalRaceTest, EvictionAndRemovalOfItsBudget) {
+  explore_removal(Remover::kBudget, Change::kRemoveBudget, true, Partitioning::kDistributed);
+}
+
+TEST(DistributedRemovalRaceTest, PruneAndMoveOfAnAncestor) {
+  explore_removal(Remover::kPrune, Change::kMoveAncestor, true, Partitioning::kDistributed);
 }
 
 std::string format_case(const testing::TestParamInfo<RemovalRaceTest::ParamType>& info) {
