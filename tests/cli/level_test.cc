@@ -84,8 +84,8 @@ TEST(LevelTest, NewPoolHasTheHighestLevelOfItsCreator) {
 // Runs all of `inner` before batch `batch_index` of `outer`. Returns false if there is no such
 // batch.
 bool interleave_calls(const TestPool& pool, int batch_index,
-                      const std::function<void(std::shared_ptr<Pool>)>& outer,
-                      const std::function<void(std::shared_ptr<Pool>)>& inner) {
+                      const std::function<void(const std::shared_ptr<Pool>&)>& outer,
+                      const std::function<void(const std::shared_ptr<Pool>&)>& inner) {
   // The result of `outer` may keep using its pool.
   const auto remaining_count = std::make_shared<int>(batch_index);
   const std::function<void()> before_batch = [&, remaining_count] {
@@ -101,13 +101,13 @@ TEST(LevelTest, EitherTheActivationOrAnOlderHostsJoinSucceeds) {
       const TestPool pool(Backend::kMapped, {.size = 16 << 20});
       Result<std::unique_ptr<Host>> host;
       Result<void> activation;
-      const std::function join_pool = [&](std::shared_ptr<Pool> memory) {
-        host = attach_pool(std::move(memory), get_system_environment()).and_then([](auto context) {
+      const std::function join_pool = [&](const std::shared_ptr<Pool>& memory) {
+        host = attach_pool(memory, get_system_environment()).and_then([](auto context) {
           ReconnectingConnection connection(*context);
           return Host::join(connection);
         });
       };
-      const std::function raise_level = [&](std::shared_ptr<Pool> memory) {
+      const std::function raise_level = [&](const std::shared_ptr<Pool>& memory) {
         activation = activate_level(memory, 1);
       };
       const bool has_raced = is_join_outer

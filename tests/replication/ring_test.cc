@@ -101,6 +101,14 @@ class RingTest : public testing::Test {
   std::vector<Machine*> ring_;
 };
 
+// The parameter selects a partitioned pool.
+class RingKindTest : public RingTest, public testing::WithParamInterface<bool> {
+ protected:
+  RingKindTest() { is_partitioned_ = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, RingKindTest, testing::Bool(), testing::PrintToStringParamName());
+
 class RingSizeTest : public RingTest, public testing::WithParamInterface<size_t> {};
 
 TEST_P(RingSizeTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
@@ -120,7 +128,7 @@ TEST_P(RingSizeTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
 
 INSTANTIATE_TEST_SUITE_P(, RingSizeTest, testing::Values(3, 6), testing::PrintToStringParamName());
 
-TEST_F(RingTest, HostsFollowReplacementsWithNewAddresses) {
+TEST_P(RingKindTest, HostsFollowReplacementsWithNewAddresses) {
   start_ring();
   Workload workload(get_url());
   for (size_t index = 0; index < ring_.size(); ++index) {
@@ -233,7 +241,7 @@ TEST_F(RingTest, MovedReplicasRetireOnlyAfterTheCopy) {
   expect_files(get_url(), workload.finish_workload());
 }
 
-TEST_F(RingTest, AllServersRestartWithoutAnOperator) {
+TEST_P(RingKindTest, AllServersRestartWithoutAnOperator) {
   start_ring();
   Workload workload(get_url());
   for (const int signal_number : {SIGTERM, SIGKILL}) {
@@ -300,29 +308,6 @@ TEST_F(PartitionedRingTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
   expect_files(get_url(), workload.finish_workload());
   EXPECT_THAT(run_poolfs_checked({"fsck", "--repair", get_url()}), HasSubstr(": consistent"));
   EXPECT_THAT(run_poolfs_checked({"promote", get_url()}), HasSubstr("member 11: has a primary"));
-}
-
-TEST_F(PartitionedRingTest, HostsFollowReplacementsWithNewAddresses) {
-  start_ring();
-  Workload workload(get_url());
-  for (size_t index = 0; index < ring_.size(); ++index) {
-    ring_[index]->destroy_machine();
-    start_replacement(index);
-    workload.wait_for_progress();
-  }
-  ring_[0]->destroy_machine();
-  expect_files(get_url(), workload.finish_workload());
-}
-
-TEST_F(PartitionedRingTest, AllServersRestartWithoutAnOperator) {
-  start_ring();
-  Workload workload(get_url());
-  for (const int signal_number : {SIGTERM, SIGKILL}) {
-    for (Machine* machine : ring_) machine->server.stop_process(signal_number);
-    start_ring();
-    workload.wait_for_progress();
-  }
-  expect_files(get_url(), workload.finish_workload());
 }
 
 TEST_F(PartitionedRingTest, FirstMachineCompletesAnInterruptedCreation) {

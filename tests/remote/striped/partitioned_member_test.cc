@@ -12,7 +12,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr uint64_t kPoolSize = uint64_t{12} << 20;
+constexpr uint64_t kTotalSize = uint64_t{12} << 20;
 constexpr uint32_t kMemberCount = StripedServers::kMemberCount;
 
 std::string get_open_error(const std::string& url) {
@@ -77,7 +77,7 @@ class PartitionedMemberTest : public FileSystemFixture {
                                        kOffset, kSize, earlier_content, kOffset, kSize));
   }
 
-  StripedServers servers_{kPoolSize, /*is_partitioned=*/true};
+  StripedServers servers_{kTotalSize, /*is_partitioned=*/true};
 };
 
 TEST_F(PartitionedMemberTest, WrongListNamesItsCause) {
@@ -88,7 +88,7 @@ TEST_F(PartitionedMemberTest, WrongListNamesItsCause) {
   EXPECT_THAT(get_open_error(list_members({0})), HasSubstr("only member 0 of a pool on 3 servers"));
   EXPECT_THAT(get_open_error(servers_.get_path(1)), HasSubstr("only member 1 of a pool on 3"));
   for (const bool is_partitioned : {false, true}) {
-    const StripedServers other_pool(kPoolSize, is_partitioned);
+    const StripedServers other_pool(kTotalSize, is_partitioned);
     for (const uint32_t index : {0, 1}) {
       EXPECT_THAT(get_open_error(servers_.make_url(index, other_pool.get_address(index))),
                   HasSubstr("are members of different pools"));
