@@ -122,7 +122,8 @@ TEST_F(GrpcListenerTest, OtherLocalUserNeedsAllowOther) {
   run_shell_checked("chmod 755 $2; cp $1 $2; cp -r ${1%/*}/lib $2",
                     {get_poolfs_binary(), directory_.get_path()});
   const ProcessResult result = run_shell(
-      "setpriv --reuid=nobody --regid=nogroup --clear-groups $1 bench $2/cache --setup-only",
+      "setpriv --reuid=nobody --regid=nogroup --clear-groups $1 bench $2/cache --setup-only "
+      "--stall-timeout 5m",
       {program, url_});
   EXPECT_THAT(result.standard_error, HasSubstr("without --allow-other"));
 }
@@ -134,8 +135,9 @@ TEST_F(GrpcListenerTest, ReloadsTheCertificate) {
   EXPECT_EQ(client.write_blob("blob").code, StatusCode::kOk);
   EXPECT_EQ(GrpcClient(url_.substr(url_.find(':'))).read_blob("blob").code,
             StatusCode::kUnavailable);
-  run_shell_checked("SSL_CERT_FILE=$1 $2 bench $3/cache --setup-only --shared-names 2",
-                    {get_path("certificate"), get_poolfs_binary(), url_});
+  run_shell_checked(
+      "SSL_CERT_FILE=$1 $2 bench $3/cache --setup-only --shared-names 2 --stall-timeout 5m",
+      {get_path("certificate"), get_poolfs_binary(), url_});
   const std::string second = create_certificate();
   EXPECT_TRUE(wait_until([&] {
     return GrpcClient(url_, {.root_certificates = second}).read_blob("blob")->data() == "blob";
