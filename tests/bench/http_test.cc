@@ -81,6 +81,35 @@ TEST_F(BenchHttpTest, FailsOnOneWrongByte) {
   EXPECT_THAT(result.standard_error, HasSubstr("were not written under this name"));
 }
 
+TEST_F(BenchHttpTest, BuildsVerifyResultsAndBlobs) {
+  // The interval between two commits is 0.61 s.
+  const ProcessResult result = run_bench(
+      {get_url("a"), get_url("a"), "--builds", "--actions=50", "--sizes=1000", "--rate=500"});
+  ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+  const auto report = nlohmann::json::parse(result.standard_output);
+  const auto get_count = [&](const char* name) { return int{report["requests"][name]["count"]}; };
+  EXPECT_EQ(report["builds"]["count"], 4);
+  EXPECT_EQ(get_count("action_hit") + get_count("action_miss"), 200);
+  EXPECT_GT(get_count("action_miss"), 0);
+  EXPECT_GT(get_count("action_hit"), 160);
+  EXPECT_GE(get_count("upload"), 2 * get_count("action_miss"));
+  EXPECT_GT(get_count("blob_read"), get_count("action_hit"));
+  EXPECT_GT(report["verified_bytes"], 1000 * get_count("blob_read"));
+}
+
+TEST_F(BenchHttpTest, BuildsFailOnAMissingResultUnlessTheCacheEvicts) {
+  // Only the first URL receives the project.
+  const ProcessResult result = run_bench(
+      {get_url("a"), get_url("b"), "--builds", "--actions=20", "--sizes=100", "--rate=1"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("it was stored, but is missing"));
+  const ProcessResult accepted_result =
+      run_bench({get_url("a"), get_url("b"), "--builds", "--actions=20", "--sizes=100", "--rate=1",
+                 "--external-eviction"});
+  ASSERT_EQ(accepted_result.exit_status, 0) << accepted_result.standard_error;
+  EXPECT_GT(nlohmann::json::parse(accepted_result.standard_output)["evicted_actions"], 0);
+}
+
 TEST_F(BenchHttpTest, NamesTheCauseOfAFailure) {
   const test::ReservedPort closed_port;
   EXPECT_THAT(run_bench({"http://" + closed_port.get_address()}).standard_error,
@@ -92,6 +121,12 @@ TEST_F(BenchHttpTest, NamesTheCauseOfAFailure) {
               HasSubstr("not a URL of the form http://"));
   EXPECT_THAT(run_bench({get_url("a"), "--pattern=bazel"}).standard_error,
               HasSubstr("needs a directory"));
+  EXPECT_THAT(run_bench({get_path("a"), "--builds"}).standard_error,
+              HasSubstr("--builds needs one HTTP or gRPC URL"));
+  EXPECT_THAT(run_bench({get_url("a"), "--builds", "--mix=hit=1"}).standard_error,
+              HasSubstr("--builds excludes --mix"));
+  EXPECT_THAT(run_bench({get_url("outside"), "--builds", "--actions=1"}).standard_error,
+              HasSubstr("status 403"));
 }
 
 }  // namespace

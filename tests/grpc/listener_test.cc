@@ -178,6 +178,10 @@ TEST(GrpcMountTest, BenchVerifiesTheEntriesOfAnotherHost) {
                           "--duration=1s", "--rate=300", "--sizes=small", "--shared-names=8",
                           "--stall-timeout=60s", "--backlog-timeout=5m"}));
   for (const auto& directory : report["directories"]) EXPECT_GT(directory["cross_client_hits"], 0);
+  const auto build_report = nlohmann::json::parse(run_poolfs_checked(
+      {"bench", get_url(0) + "/cache", get_url(1) + "/cache", "--json", "--builds", "--actions=20",
+       "--rate=1", "--sizes=small", "--stall-timeout=60s"}));
+  EXPECT_GT(build_report["requests"]["blob_read"]["count"], 30);
   EXPECT_EQ(GrpcClient(get_url(0)).write_blob("blob").code, StatusCode::kOk);
   EXPECT_EQ(read_file(cluster.get_mount(1) / "cache/cas" / compute_digest("blob").hash()), "blob");
 }

@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "pool/protocol/handshake.h"
+#include "tools/bench/builds/run_builds.h"
 #include "tools/bench/patterns/access_pattern.h"
 #include "tools/bench/patterns/distributions.h"
 #include "tools/bench/report/result_file.h"
@@ -12,12 +13,15 @@ namespace poolfs {
 namespace {
 
 constexpr uint32_t kOpenLoopClientCount = 4;
+constexpr uint32_t kBuildJobCount = 8;
 
 struct BenchArguments {
   bench::Workload workload;
   uint32_t client_count = 0;
+  std::string sizes;
   std::string token_file;
   std::string output_path;
+  bool should_run_builds = false;
   bool should_merge = false;
   bool should_print_timeline = false;
   bool is_peak = false;
@@ -25,11 +29,24 @@ struct BenchArguments {
   bool has_directory_tables = false;
 };
 
-Result<bench::Report> measure_workload(BenchArguments& arguments) {
+void print_start() { fmt::print(stderr, "poolfs bench: measuring\n"); }
+
+int print_failures(const std::vector<std::string>& failures) {
+  for (const std::string& failure : failures) fmt::print(stderr, "poolfs bench: {}\n", failure);
+  return failures.empty() ? kExitSuccess : kExitFailure;
+}
+
+// Checks the arguments, and sets the fields of the workload that depend on several of them.
+Result<void> complete_workload(BenchArguments& arguments) {
   bench::Workload& workload = arguments.workload;
   if (workload.duration.count() == 0) return make_error(EINVAL, "--duration must be positive");
   if (arguments.is_peak) workload.rate = bench::kPeakRate;
   if (workload.rate > 0) workload.clients_per_directory = kOpenLoopClientCount;
+  if (arguments.should_run_builds) {
+    workload.clients_per_directory = kBuildJobCount;
+    workload.sizes = "build";
+  }
+  if (!arguments.sizes.empty()) workload.sizes = arguments.sizes;
   if (arguments.client_count > 0) workload.clients_per_directory = arguments.client_count;
   if (workload.burst.rate > 0 && workload.rate == 0) {
     return make_error(EINVAL, "--burst-rate needs --rate or --peak");
@@ -39,6 +56,20 @@ Result<bench::Report> measure_workload(BenchArguments& arguments) {
   }
   if (!arguments.token_file.empty())
     workload.http_token = TRY(read_http_token(arguments.token_file));
+  return {};
+}
+
+Result<int> measure_builds(BenchArguments& arguments) {
+  TRY(complete_workload(arguments));
+  const bench::BuildReport report = TRY(bench::run_builds(arguments.workload, print_start));
+  fmt::print("{}", arguments.is_json ? bench::format_json_report(report)
+                                     : bench::format_text_report(report));
+  return print_failures(bench::list_failures(report));
+}
+
+Result<bench::Report> measure_workload(BenchArguments& arguments) {
+  TRY(complete_workload(arguments));
+  bench::Workload& workload = arguments.workload;
   std::ofstream output;
   if (!arguments.output_path.empty()) {
     output.open(arguments.output_path);
@@ -46,7 +77,6 @@ Result<bench::Report> measure_workload(BenchArguments& arguments) {
   }
   workload.has_timeline = arguments.should_print_timeline || output.is_open();
 
-  const auto print_start = [] { fmt::print(stderr, "poolfs bench: measuring\n"); };
   bench::Report report = TRY(bench::run_workload(workload, print_start));
   if (output.is_open() && !(output << bench::format_result_file(report) << std::flush)) {
     return make_system_error(arguments.output_path);
@@ -55,6 +85,7 @@ Result<bench::Report> measure_workload(BenchArguments& arguments) {
 }
 
 Result<int> run_bench(BenchArguments& arguments) {
+  if (arguments.should_run_builds) return measure_builds(arguments);
   const bench::Workload& workload = arguments.workload;
   bench::Report report =
       TRY(arguments.should_merge
@@ -65,9 +96,7 @@ Result<int> run_bench(BenchArguments& arguments) {
   fmt::print("{}", arguments.is_json
                        ? bench::format_json_report(report)
                        : bench::format_text_report(report, arguments.has_directory_tables));
-  const std::vector<std::string> failures = bench::list_failures(report);
-  for (const std::string& failure : failures) fmt::print(stderr, "poolfs bench: {}\n", failure);
-  return failures.empty() ? kExitSuccess : kExitFailure;
+  return print_failures(bench::list_failures(report));
 }
 
 template <typename T>
@@ -112,10 +141,11 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
       ->check(make_validator(bench::parse_operation_mix))
       ->default_str("publish=12,race=3,create=25,hit=100,miss=60");
   command
-      .add_option("--sizes", workload.sizes,
-                  "Object sizes: small (mean 11 kB), medium (104 kB), large (389 kB) or one size")
+      .add_option("--sizes", arguments.sizes,
+                  "Object sizes: small (mean 11 kB), medium (104 kB), large (389 kB), build (60 "
+                  "kB, up to 35 MB) or one size")
       ->check(make_validator(bench::SizeDistribution::parse))
-      ->capture_default_str();
+      ->default_str(workload.sizes);
   add_count_option(command, "--clients", arguments.client_count, {1, 1024},
                    "Threads for each DIR (default: 1 in a closed loop, 4 in an open loop)");
 }
@@ -216,6 +246,38 @@ void add_check_options(CLI::App& command, bench::Workload& workload) {
                    "Accept any bytes, for a file system that discards data");
 }
 
+// Must be called last, since --builds excludes every option that it does not use.
+void add_build_options(CLI::App& command, BenchArguments& arguments) {
+  const std::set<std::string> shared_names = {"DIR",
+                                              "--help",
+                                              "--http-token-file",
+                                              "--duration",
+                                              "--rate",
+                                              "--peak",
+                                              "--clients",
+                                              "--sizes",
+                                              "--zipf",
+                                              "--json",
+                                              "--backlog-timeout",
+                                              "--stall-timeout",
+                                              "--external-eviction"};
+  const std::vector<CLI::Option*> options = command.get_options();
+  CLI::Option* builds = command.add_flag(
+      "--builds", arguments.should_run_builds,
+      "Build each commit of a project through all URLs at once, as Bazel would, and report the "
+      "time of a whole build. The defaults become --sizes build and --clients 8");
+  add_count_option(command, "--actions", arguments.workload.build_action_count, {1, 1'000'000},
+                   "Actions of one build")
+      ->needs(builds);
+  command.parse_complete_callback([=] {
+    for (const CLI::Option* option : options) {
+      if (*builds && *option && !shared_names.contains(option->get_name())) {
+        throw CLI::ExcludesError("--builds", option->get_name());
+      }
+    }
+  });
+}
+
 void define_bench(CLI::App& program) {
   auto arguments = std::make_shared<BenchArguments>();
   CLI::App& command = add_command(
@@ -223,7 +285,8 @@ void define_bench(CLI::App& program) {
       "Run and verify a build cache workload on any file system, HTTP cache or gRPC cache",
       "poolfs bench /dev/shm/farm/host*/ --peak --duration 60s --fill 90 --prefill\n"
       "poolfs bench http://127.0.0.1:7470/cache --machine 0/48 --start-at $T --output 0.json\n"
-      "poolfs bench --merge *.json --timeline");
+      "poolfs bench --merge *.json --timeline\n"
+      "poolfs bench http://host{0..7}:7470/cache --builds --rate 11000");
   command
       .add_option("DIR", arguments->workload.directories,
                   "The same directory as each host sees it, such as the mount points of one pool. "
@@ -243,6 +306,7 @@ void define_bench(CLI::App& program) {
   command.add_flag("--per-directory", arguments->has_directory_tables,
                    "Print a table for each DIR");
   command.add_flag("--json", arguments->is_json, "Print the total and each DIR as JSON");
+  add_build_options(command, *arguments);
   set_action(command, [arguments] { return run_bench(*arguments); });
 }
 

@@ -58,6 +58,7 @@ struct Workload {
   double shared_hit_percent = 50;
   double zipf_exponent = 1;
   uint32_t clients_per_directory = 1;
+  uint32_t build_action_count = 200;  // Only for builds/run_builds.h.
   OperationMix mix = kPeakMix;
   std::string sizes = "medium";
   double rate = 0;  // Operations per second in total. 0 selects a closed loop.

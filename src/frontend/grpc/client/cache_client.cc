@@ -44,6 +44,23 @@ int get_error_code(const Status& status) {
 
 }  // namespace
 
+BlobDigest compute_blob_digest(std::string_view content) {
+  return {compute_hash(content), content.size()};
+}
+
+std::string format_action_result(std::span<const BlobDigest> outputs) {
+  MessageWriter result;
+  for (size_t index = 0; index < outputs.size(); ++index) {
+    const BlobDigest& digest = outputs[index];
+    MessageWriter file;
+    file.add_bytes(kOutputFilePath, fmt::format("output-{}", index))
+        .add_bytes(kOutputFileDigest,
+                   format_digest(digest.hash, static_cast<int64_t>(digest.size)));
+    result.add_bytes(kActionResultOutputFiles, file.take_message());
+  }
+  return result.take_message();
+}
+
 bool CacheClient::is_url(std::string_view text) {
   return text.starts_with("grpc://") || text.starts_with(kTlsScheme);
 }
@@ -105,33 +122,44 @@ void CacheClient::abandon_upload(std::string_view content) const {
   std::ignore = write_blob(compute_hash(content), content, /*is_finished=*/false);
 }
 
-Result<void> CacheClient::store_entry(std::string_view key, std::string_view content) const {
-  const std::string hash = compute_hash(content);
-  TRY(write_blob(hash, content, /*is_finished=*/true));
-  MessageWriter file;
-  file.add_bytes(kOutputFilePath, "output")
-      .add_bytes(kOutputFileDigest, format_digest(hash, std::ssize(content)));
-  MessageWriter result;
-  result.add_bytes(kActionResultOutputFiles, file.take_message());
+Result<void> CacheClient::store_blob(const BlobDigest& digest, std::string_view content) const {
+  return write_blob(digest.hash, content, /*is_finished=*/true);
+}
+
+Result<void> CacheClient::store_result(std::string_view key, std::string_view result) const {
   const std::string request = start_action_request(instance_, kUpdateActionResultActionDigest, key)
-                                  .add_bytes(kUpdateActionResultActionResult, result.take_message())
+                                  .add_bytes(kUpdateActionResultActionResult, result)
                                   .take_message();
   TRY(call_method(kUpdateActionResult, {&request, 1}));
   return {};
 }
 
-Result<std::string> CacheClient::fetch_entry(std::string_view key) const {
-  std::string request =
+Result<void> CacheClient::store_entry(std::string_view key, std::string_view content) const {
+  const BlobDigest digest = compute_blob_digest(content);
+  TRY(store_blob(digest, content));
+  return store_result(key, format_action_result({&digest, 1}));
+}
+
+Result<std::string> CacheClient::fetch_result(std::string_view key) const {
+  const std::string request =
       start_action_request(instance_, kGetActionResultActionDigest, key).take_message();
-  const std::string result = TRY(call_method(kGetActionResult, {&request, 1}));
+  return call_method(kGetActionResult, {&request, 1});
+}
+
+Result<std::string> CacheClient::fetch_blob(const BlobDigest& digest) const {
+  const std::string name = fmt::format("{}{}blobs/{}/{}", instance_, instance_.empty() ? "" : "/",
+                                       digest.hash, digest.size);
+  const std::string request = MessageWriter().add_bytes(kRequestResourceName, name).take_message();
+  return call_method(kRead, {&request, 1});
+}
+
+Result<std::string> CacheClient::fetch_entry(std::string_view key) const {
+  const std::string result = TRY(fetch_result(key));
   MessageReader digest = TRY(MessageReader::parse(result));
   for (const Field field : {kActionResultOutputFiles, kOutputFileDigest})
     digest = TRY(MessageReader::parse(digest.get_bytes(field)));
-  const std::string name =
-      fmt::format("{}{}blobs/{}/{}", instance_, instance_.empty() ? "" : "/",
-                  digest.get_bytes(kDigestHash), digest.get_integer(kDigestSizeBytes));
-  request = MessageWriter().add_bytes(kRequestResourceName, name).take_message();
-  return call_method(kRead, {&request, 1});
+  return fetch_blob({std::string(digest.get_bytes(kDigestHash)),
+                     static_cast<uint64_t>(digest.get_integer(kDigestSizeBytes))});
 }
 
 }  // namespace poolfs::rpc

@@ -5,6 +5,15 @@
 
 namespace poolfs::rpc {
 
+struct BlobDigest {
+  std::string hash;  // SHA-256, in hexadecimal.
+  uint64_t size = 0;
+};
+
+BlobDigest compute_blob_digest(std::string_view content);
+// Returns the ActionResult message that has these output files.
+std::string format_action_result(std::span<const BlobDigest> outputs);
+
 // Stores content under a key as a build tool would: as an action result with one output file, and
 // with SHA-256. A miss is ENOENT, RESOURCE_EXHAUSTED is ENOSPC, UNAVAILABLE is EIO or for overload
 // EBUSY, and any other status is EPROTO. Thread-safe.
@@ -20,6 +29,11 @@ class CacheClient {
   Result<void> query_capabilities() const;
   Result<void> store_entry(std::string_view key, std::string_view content) const;
   Result<std::string> fetch_entry(std::string_view key) const;
+  // These four are the single calls of which the two above consist.
+  Result<void> store_blob(const BlobDigest& digest, std::string_view content) const;
+  Result<void> store_result(std::string_view key, std::string_view result) const;
+  Result<std::string> fetch_result(std::string_view key) const;
+  Result<std::string> fetch_blob(const BlobDigest& digest) const;
   // Sends `content`, and ends the upload without finish_write.
   void abandon_upload(std::string_view content) const;
 

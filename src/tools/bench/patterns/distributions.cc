@@ -36,10 +36,14 @@ Result<SizeDistribution> SizeDistribution::parse(std::string_view text) {
     return SizeDistribution(
         {{0, 7e3}, {0.5, 297e3}, {0.9, 781e3}, {0.95, 1e6}, {0.99, 3.1e6}, {1, 4e6}});
   }
+  if (text == "build") {  // An estimate for all outputs of a build: median 4 kB, mean 60 kB.
+    return SizeDistribution(
+        {{0, 100}, {0.5, 4e3}, {0.9, 50e3}, {0.99, 600e3}, {0.999, 4.5e6}, {1, 35e6}});
+  }
   const Result<uint64_t> size = parse_size(text);
   if (!size || *size < kMinObjectSize || *size > kMaxObjectSize) {
-    return make_error(EINVAL, "'{}' is not small, medium, large or a size from {} to {}", text,
-                      format_size(kMinObjectSize), format_size(kMaxObjectSize));
+    return make_error(EINVAL, "'{}' is not small, medium, large, build or a size from {} to {}",
+                      text, format_size(kMinObjectSize), format_size(kMaxObjectSize));
   }
   return SizeDistribution({{0, static_cast<double>(*size)}, {1, static_cast<double>(*size)}});
 }

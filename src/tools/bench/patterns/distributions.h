@@ -27,7 +27,7 @@ uint64_t sample_zipf_rank(uint64_t count, double uniform, double exponent = 1);
 // Object sizes, interpolated logarithmically between measured quantiles.
 class SizeDistribution {
  public:
-  // `text` is "small", "medium", "large" or one fixed size.
+  // `text` is "small", "medium", "large", "build" or one fixed size.
   static Result<SizeDistribution> parse(std::string_view text);
 
   uint64_t sample_size(double uniform) const;
