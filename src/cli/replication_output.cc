@@ -19,7 +19,8 @@ PartnerState find_reported_state(const MemberReport& member, const ReplicaReport
   return PartnerState::kNormal;
 }
 
-void print_speed_warning(const MemberReport& member, const ReplicaReport& replica) {
+void add_speed_warning(const MemberReport& member, const ReplicaReport& replica,
+                       std::vector<std::string>& warnings) {
   const PartnerState state = find_reported_state(member, replica);
   if (state == PartnerState::kNormal) return;
   const char* detail = "delays the calls that need it";
@@ -28,8 +29,8 @@ void print_speed_warning(const MemberReport& member, const ReplicaReport& replic
   } else if (replica.status && replica.status->is_overloaded != 0) {
     detail = "is overloaded";
   }
-  fmt::print("warning: server {} is slow, and {}\n", escape_control_characters(replica.address),
-             detail);
+  warnings.push_back(
+      fmt::format("server {} is slow, and {}", escape_control_characters(replica.address), detail));
 }
 
 nlohmann::ordered_json make_replica_json(const MemberReport& member, const ReplicaReport& replica) {
@@ -85,6 +86,28 @@ nlohmann::ordered_json make_members_json(std::span<const MemberReport> members) 
   return result;
 }
 
+std::vector<std::string> list_member_warnings(std::span<const MemberReport> members) {
+  constexpr std::array kWarningsByCopyCount = {
+      "has no primary; start its servers, or see `poolfs promote --help`", "has only one copy",
+      "has no arbiter, so it cannot fail over"};
+  std::vector<std::string> warnings;
+  for (size_t index = 0; index < members.size(); ++index) {
+    for (const ReplicaReport& replica : members[index].replicas)
+      add_speed_warning(members[index], replica, warnings);
+    if (members[index].is_redundant()) continue;
+    const auto has_answered = [](const ReplicaReport& replica) {
+      return replica.status.has_value();
+    };
+    if (std::ranges::none_of(members[index].replicas, has_answered)) {
+      warnings.push_back(fmt::format("no replica of member {} answers", index));
+      continue;
+    }
+    warnings.push_back(fmt::format("member {} {}", index,
+                                   kWarningsByCopyCount.at(members[index].get_copy_count())));
+  }
+  return warnings;
+}
+
 void print_member_table(std::span<const MemberReport> members) {
   if (members.empty()) return;
   constexpr std::string_view kRow = "{:>6}  {:>6}  {:<24}  {:<11}  {:>5}  {}\n";
@@ -98,23 +121,8 @@ void print_member_table(std::span<const MemberReport> members) {
                  status ? describe_state(*status) : describe_error(status.error()));
     }
   }
-  constexpr std::array kWarningsByCopyCount = {
-      "has no primary; start its servers, or see `poolfs promote --help`", "has only one copy",
-      "has no arbiter, so it cannot fail over"};
-  for (size_t index = 0; index < members.size(); ++index) {
-    for (const ReplicaReport& replica : members[index].replicas)
-      print_speed_warning(members[index], replica);
-    if (members[index].is_redundant()) continue;
-    const auto has_answered = [](const ReplicaReport& replica) {
-      return replica.status.has_value();
-    };
-    if (std::ranges::none_of(members[index].replicas, has_answered)) {
-      fmt::print("warning: no replica of member {} answers\n", index);
-      continue;
-    }
-    fmt::print("warning: member {} {}\n", index,
-               kWarningsByCopyCount.at(members[index].get_copy_count()));
-  }
+  for (const std::string& warning : list_member_warnings(members))
+    fmt::print("warning: {}\n", warning);
 }
 
 }  // namespace poolfs

@@ -1,4 +1,4 @@
-// The replication part of `poolfs status`.
+// The replication part of `poolfs status` and `poolfs top`.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -8,6 +8,8 @@
 namespace poolfs {
 
 nlohmann::ordered_json make_members_json(std::span<const MemberReport> members);
+// For each slow replica, and each member that would not survive a failure.
+std::vector<std::string> list_member_warnings(std::span<const MemberReport> members);
 // Prints nothing if `members` is empty.
 void print_member_table(std::span<const MemberReport> members);
 

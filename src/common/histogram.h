@@ -37,6 +37,15 @@ class Histogram {
     }
   }
 
+  // Like merge_from(), and empties `source`.
+  void take_from(Histogram& source) {
+    for (size_t index = 0; index < kBucketCount; ++index) {
+      const std::atomic_ref count(source.counts_[index]);
+      if (count.load(std::memory_order_relaxed) != 0)
+        counts_[index] += count.exchange(0, std::memory_order_relaxed);
+    }
+  }
+
   const std::array<uint64_t, kBucketCount>& get_counts() const { return counts_; }
 
  private:

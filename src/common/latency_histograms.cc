@@ -8,12 +8,6 @@ LatencyHistograms::LatencyHistograms(std::vector<std::string> operation_names)
     : operation_names_(std::move(operation_names)),
       shards_(operation_names_.size() * kShardCount) {}
 
-size_t LatencyHistograms::get_thread_shard_index() {
-  static std::atomic<size_t> thread_count = 0;
-  thread_local const size_t shard_index = thread_count++ % kShardCount;
-  return shard_index;
-}
-
 std::vector<LatencyHistograms::Snapshot> LatencyHistograms::take_snapshots() const {
   std::vector<Snapshot> snapshots;
   for (size_t index = 0; index < operation_names_.size(); ++index) {

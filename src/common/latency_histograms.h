@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/histogram.h"
+#include "common/thread/thread_number.h"
 
 namespace poolfs {
 
@@ -31,7 +32,7 @@ class LatencyHistograms {
   // `operation_index` must be an index of `operation_names`.
   void record_latency(size_t operation_index, std::chrono::nanoseconds latency) {
     const auto nanoseconds = static_cast<uint64_t>(std::max<int64_t>(latency.count(), 1));
-    Shard& shard = shards_[operation_index * kShardCount + get_thread_shard_index()];
+    Shard& shard = shards_[operation_index * kShardCount + get_thread_number() % kShardCount];
     shard.buckets.add_value((nanoseconds - 1) / 1000);
     shard.sum.fetch_add(nanoseconds, std::memory_order_relaxed);
   }
@@ -46,8 +47,6 @@ class LatencyHistograms {
     std::atomic<uint64_t> sum = 0;
     Buckets buckets;
   };
-
-  static size_t get_thread_shard_index();
 
   std::vector<std::string> operation_names_;
   std::vector<Shard> shards_;

@@ -59,6 +59,7 @@ Result<void> run_gateway(const std::string& pool_location, const PoolOptions& po
   const auto monitor =
       TRY(MountMonitor::start(*file_system, mount_latencies, options.metrics_address,
                               MountSupport::get_space_sample_cost(*file_system)));
+  statistics.traffic_meter = grpc_statistics.traffic_meter = &monitor->get_traffic_meter();
   monitor->add_metric_sources(statistics.make_metric_sources());
   TRY(monitor->set_description(
       fmt::format("gateway on {}, version {}",

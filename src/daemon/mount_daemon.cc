@@ -91,6 +91,7 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   token_poller_ = TRY(access_->start_polling(*file_system_));
   monitor_ = TRY(MountMonitor::start(*file_system_, latencies_, options_.metrics_address,
                                      MountSupport::get_space_sample_cost(*file_system_)));
+  http_statistics_.traffic_meter = grpc_statistics_.traffic_meter = &monitor_->get_traffic_meter();
   TRY(start_fuse_session(root));
   const std::string& transport = session_->get_transport_description();
   // The transport comes first, since the pool keeps only the start of a long description.
@@ -129,7 +130,7 @@ Result<void> MountDaemon::start_fuse_session(const Attributes& root) {
     handler = &identity_handler_.emplace(*handler, mount_->get_device_number());
   }
   timed_handler_.emplace(*handler, options_.metrics_address.empty() ? nullptr : &latencies_,
-                         monitor_->get_error_counts());
+                         monitor_->get_error_counts(), monitor_->get_traffic_meter());
   session_ = TRY(fuse::KernelSession::start(*mount_, *timed_handler_, options_.transport));
   return {};
 }

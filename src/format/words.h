@@ -151,12 +151,15 @@ struct HostRecord {
 struct HostInfo {
   uint64_t incarnation = 0;  // A previous owner's, until the new one has written its own text.
   uint32_t pid = 0;
-  std::array<char, 116> host_name{};
-  std::array<char, 320> description{};
+  std::array<char, 68> host_name{};
+  std::array<char, 240> description{};
 };
-static_assert(sizeof(HostInfo) == 448 && offsetof(HostInfo, description) == 128);
+static_assert(sizeof(HostInfo) == 320 && offsetof(HostInfo, description) == 80);
 
-// Follows the HostInfo. The reservation of `worker` may hold reserved blocks of `inode`: those from
+// From the start of the HostInfo. A TrafficSummary lies between the two.
+inline constexpr uint32_t kLoanRecordOffset = 448;
+
+// The reservation of `worker` may hold reserved blocks of `inode`: those from
 // `first_block` up to `end_block`, and `spare_count` spare blocks.
 struct LoanRecord {
   InodeNumber inode{};
@@ -166,7 +169,7 @@ struct LoanRecord {
   WorkerIndex worker{};
   uint64_t checksum = 0;
 };
-static_assert(sizeof(LoanRecord) == 32 && sizeof(HostInfo) + sizeof(LoanRecord) <= kHostInfoSize);
+static_assert(sizeof(LoanRecord) == 32 && kLoanRecordOffset + sizeof(LoanRecord) <= kHostInfoSize);
 
 // The words of an inode's line.
 enum InodeWord : uint8_t {

@@ -8,6 +8,8 @@
 
 namespace poolfs {
 
+class TrafficMeter;
+
 struct DirectoryState {
   Attributes attributes;
   // See MountSupport::get_directory_rename_version(). Empty for a sealed inode, which cannot move.
@@ -53,6 +55,11 @@ class MountSupport {
   // About the cost of FileSystem::get_space_usage(), in units of that of a pool for 256 hosts, and
   // at least 1.
   static uint32_t get_space_sample_cost(const FileSystem& file_system);
+  // Makes this host publish its traffic for `poolfs top`. The front ends record their requests in
+  // the result, which lives as long as `file_system`.
+  static TrafficMeter& start_traffic_recording(FileSystem& file_system);
+  // Every record that is not free counts as used.
+  static Result<Usage> load_host_record_usage(FileSystem& file_system, const Caller& caller);
   // The time without a heartbeat after which a host expires, and others can break its locks.
   static std::chrono::milliseconds get_lease(const FileSystem& file_system);
   // The time since the start of the latest heartbeat that has succeeded.

@@ -8,7 +8,9 @@ namespace poolfs {
 // Does not wait for abandoned writes: resolving one needs every member that it was sent to, so the
 // outage of a data member would expire this host. Only calls must be ordered after such a write,
 // and a heartbeat changes no file.
-Result<void> HeartbeatSender::send_heartbeat(HazardTable& hazards, TimeExchange time_exchange) {
+Result<void> HeartbeatSender::send_heartbeat(HazardTable& hazards, TimeExchange time_exchange,
+                                             const std::optional<TrafficSummary>& summary) {
+  summary_ = summary;
   ReconnectingConnection& connection = host_.get_monitor_connection();
   return connection.run_without_recovery([&]() -> Result<void> {
     TRY(renew_lease(connection, time_exchange));
@@ -27,6 +29,11 @@ Result<bool> HeartbeatSender::store_heartbeat(ReconnectingConnection& connection
       PoolOperation::make_compare(layout.get_host_word(host_.get_index()), record_word),
       PoolOperation::make_store(layout.get_heartbeat(host_.get_index()),
                                 clock_.get_heartbeat().encode(++beat_count_))};
+  if (summary_) {
+    summary_->checksum = summary_->compute_checksum(host_.get_pool_context().incarnation);
+    batch.push_back(PoolOperation::make_write(
+        TrafficSummary::get_address(layout, host_.get_index()), get_bytes(*summary_)));
+  }
   ClockSynchronizer synchronizer(clock_, connection);
   const PartitionIndex home = layout.get_home_partition(host_.get_index());
   // A raise of the tick's partition would make visit_tick_partition() on every host omit the

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "format/traffic_summary.h"
 #include "host/clock/clock_synchronizer.h"
 #include "host/hazards.h"
 #include "host/host.h"
@@ -23,8 +24,9 @@ class HeartbeatSender {
         time_words_(host.get_pool_context().layout.get_partition_count()) {}
 
   // Makes this host live again if it has been expired, and fails with kFenced if it has been
-  // fenced.
-  Result<void> send_heartbeat(HazardTable& hazards, TimeExchange time_exchange);
+  // fenced. The same batch stores `summary`.
+  Result<void> send_heartbeat(HazardTable& hazards, TimeExchange time_exchange,
+                              const std::optional<TrafficSummary>& summary);
   // True if this host has found itself expired since the previous call. The caller must then
   // update the copies of the host record.
   bool take_expiry() { return std::exchange(was_expired_, false); }
@@ -38,6 +40,7 @@ class HeartbeatSender {
   Host& host_;
   PoolClock& clock_;
   std::optional<Word> record_word_;
+  std::optional<TrafficSummary> summary_;  // Of the current heartbeat.
   std::vector<TimeWords> time_words_;
   uint8_t beat_count_ = 0;
   bool was_expired_ = false;

@@ -6,7 +6,7 @@ namespace poolfs {
 namespace {
 
 PoolOffset get_address(const ReconnectingConnection& connection, HostIndex host) {
-  return connection.get_layout().get_host_info(host) + sizeof(HostInfo);
+  return connection.get_layout().get_host_info(host) + kLoanRecordOffset;
 }
 
 // `mkfs --force` need not clear the host areas, so the checksum depends on the pool.

@@ -24,8 +24,11 @@ inline constexpr std::array<CacheCounterInfo, kCacheCounterCount> kCacheCounters
 }};
 
 inline void add_cache_samples(const CacheTreeStatus& tree, std::vector<MetricSample>& samples) {
-  // The endpoint has no authentication, so it shows no path.
-  const std::map<std::string, std::string> labels = {{"tree", std::to_string(tree.index)}};
+  // Prometheus refuses the whole scrape if a label is invalid UTF-8. Two trees may have one path.
+  const std::string quoted_path = fmt::format("{:?}", tree.label);
+  const std::map<std::string, std::string> labels = {
+      {"path", quoted_path.substr(1, quoted_path.size() - 2)},
+      {"tree", std::to_string(tree.index)}};
   samples.push_back({"cache_size_bytes", "Space of the tree's files", tree.size, labels});
   samples.push_back({"cache_files", "Files in the tree", tree.file_count, labels});
   if (tree.max_size != 0) {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "common/thread/interruptible_sleep.h"
+#include "fs/mount_support.h"
 #include "metrics/cache_metrics.h"
 
 namespace poolfs {
@@ -13,9 +14,12 @@ namespace {
 constexpr std::chrono::seconds kSampleInterval{5};
 // A sample of the space reads 200 kB of a pool for 256 hosts.
 constexpr uint32_t kIntervalsPerRemoteSpaceSample = 4;
-constexpr std::array kSeriousErrors = {EIO, ENOSPC, EFBIG, ENFILE};
 
 }  // namespace
+
+MountMonitor::MountMonitor(FileSystem& file_system)
+    : file_system_(file_system),
+      traffic_meter_(MountSupport::start_traffic_recording(file_system)) {}
 
 Result<std::unique_ptr<MountMonitor>> MountMonitor::start(FileSystem& file_system,
                                                           const LatencyHistograms& latencies,
@@ -53,7 +57,14 @@ void MountMonitor::sample_space(SpaceWarnings& warnings, const std::stop_token& 
   if (space) {
     for (const std::string& warning : warnings.update_usage(*space)) spdlog::warn("{}", warning);
   }
+  std::optional<Usage> host_records;
+  if (has_endpoint_ && space) {
+    const auto usage =
+        MountSupport::load_host_record_usage(file_system_, {.stop_token = stop_token});
+    if (usage) host_records = *usage;
+  }
   const std::lock_guard lock(mutex_);
+  host_records_ = host_records;
   space_ = space ? std::optional(*space) : std::nullopt;
 }
 
@@ -107,8 +118,7 @@ std::vector<MetricSample> MountMonitor::collect_samples() {
   for (int code = 1; code < std::ssize(errors_.counts); ++code) {
     const char* name = strerrorname_np(code);
     // An alert sees the first error only if the series exists before it.
-    if (name != nullptr &&
-        (errors_.counts[code] > 0 || std::ranges::count(kSeriousErrors, code) > 0)) {
+    if (name != nullptr && (errors_.counts[code] > 0 || is_serious_error(code))) {
       samples.push_back({"errors_total",
                          "FUSE requests that failed, except with ENOENT",
                          errors_.counts[code],
@@ -133,6 +143,11 @@ std::vector<MetricSample> MountMonitor::collect_samples() {
   }
   const std::lock_guard lock(mutex_);
   for (const CacheTreeStatus& tree : trees_) add_cache_samples(tree, samples);
+  if (host_records_) {
+    samples.push_back({"host_records", "The pool's limit of hosts", host_records_->capacity});
+    samples.push_back({"free_host_records", "Host records that no live or failed host has",
+                       host_records_->capacity - host_records_->used});
+  }
   if (!space_) return samples;
   for (const SpaceResource& resource : kSpaceResources) {
     const Usage& usage = (*space_).*resource.usage;

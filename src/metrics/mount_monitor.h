@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "common/error_counts.h"
+#include "common/traffic_meter.h"
 #include "metrics/metrics_endpoint.h"
 #include "metrics/space_warnings.h"
 #include "poolfs/file_system.h"
@@ -28,11 +29,12 @@ class MountMonitor {
   // Null without a metrics address.
   MetricsEndpoint* get_endpoint() const { return endpoint_.get(); }
   ErrorCounts& get_error_counts() { return errors_; }
+  TrafficMeter& get_traffic_meter() { return traffic_meter_; }
   // Like FileSystem::set_description(). Each later sample appends the counts of serious errors.
   Result<void> set_description(const std::string& description);
 
  private:
-  explicit MountMonitor(FileSystem& file_system) : file_system_(file_system) {}
+  explicit MountMonitor(FileSystem& file_system);
 
   void run_sampler(uint32_t sample_cost, const std::stop_token& stop_token);
   void sample_space(SpaceWarnings& warnings, const std::stop_token& stop_token);
@@ -41,11 +43,13 @@ class MountMonitor {
   std::vector<MetricSample> collect_samples();
 
   FileSystem& file_system_;
+  TrafficMeter& traffic_meter_;
   ErrorCounts errors_;
   bool has_endpoint_ = false;
-  std::mutex mutex_;  // Guards the next three members.
+  std::mutex mutex_;  // Guards the next four members.
   std::string description_;
   std::optional<SpaceUsage> space_;
+  std::optional<Usage> host_records_;
   std::vector<CacheTreeStatus> trees_;
   std::jthread sampler_;
   std::unique_ptr<MetricsEndpoint> endpoint_;

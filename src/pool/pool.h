@@ -32,6 +32,8 @@
 
 namespace poolfs {
 
+class TrafficMeter;
+
 // A byte offset from the start of the pool.
 enum class PoolOffset : uint64_t {};
 
@@ -282,6 +284,8 @@ class Pool {
   virtual HistoryPoint get_latest_point() const { return {}; }
   // Returns one element for each memory server. Never waits.
   virtual std::vector<ServerStatus> get_server_statuses() { return {}; }
+  // In the same order. Each counts this process's requests, and lives as long as the pool.
+  virtual std::vector<TrafficMeter*> list_member_meters() { return {}; }
 
   // Never waits. A remote connection starts broken, so that its first use calls reconnect(), which
   // registers `incarnation` with the server. Incarnation 0 belongs to no host.

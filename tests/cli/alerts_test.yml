@@ -16,15 +16,50 @@ tests:
       - {series: 'poolfs_mount_expired_hosts_total', values: 0+1x120}
       - {series: 'poolfs_build_info{version="1"}', values: 1+0x120}
       - {series: 'poolfs_build_info{version="2"}', values: 1+0x120}
-      - {series: 'poolfs_mount_cache_hits_total{tree="1"}', values: 0+100x120}
-      - {series: 'poolfs_mount_cache_misses_total{tree="1"}', values: 0+1000x120}
-      - {series: 'poolfs_mount_cache_evictions_total{tree="1"}', values: 0+10x120}
-      - {series: 'poolfs_mount_cache_eviction_age_seconds_total{tree="1"}', values: 0+600x120}
-      - {series: 'poolfs_mount_cache_hits_total{tree="2"}', values: 0+1000x120}
-      - {series: 'poolfs_mount_cache_misses_total{tree="2"}', values: 0+1000x120}
-      - {series: 'poolfs_mount_cache_evictions_total{tree="2"}', values: 0+10x120}
-      - {series: 'poolfs_mount_cache_eviction_age_seconds_total{tree="2"}', values: 0+90000x120}
+      - {series: 'poolfs_mount_cache_hits_total{path="/cache1", tree="1"}', values: 0+100x120}
+      - {series: 'poolfs_mount_cache_misses_total{path="/cache1", tree="1"}', values: 0+1000x120}
+      - {series: 'poolfs_mount_cache_evictions_total{path="/cache1", tree="1"}', values: 0+10x120}
+      - {series: 'poolfs_mount_cache_eviction_age_seconds_total{path="/cache1", tree="1"}', values: 0+600x120}
+      - {series: 'poolfs_mount_cache_hits_total{path="/cache2", tree="2"}', values: 0+1000x120}
+      - {series: 'poolfs_mount_cache_misses_total{path="/cache2", tree="2"}', values: 0+1000x120}
+      - {series: 'poolfs_mount_cache_evictions_total{path="/cache2", tree="2"}', values: 0+10x120}
+      - {series: 'poolfs_mount_cache_eviction_age_seconds_total{path="/cache2", tree="2"}', values: 0+90000x120}
+      - {series: 'poolfs_server_replica_redundant{member="0", instance="a"}', values: 0+0x120}
+      - {series: 'poolfs_server_replica_redundant{member="1", instance="a"}', values: 1+0x120}
+      - {series: 'poolfs_server_replica_redundant{member="1", instance="retired"}', values: 0+0x120}
+      - {series: 'poolfs_server_replica_partner_slow{member="0"}', values: 1+0x120}
+      - {series: 'poolfs_server_replica_partner_slow{member="1"}', values: 0+0x120}
+      - {series: 'poolfs_mount_server_round_trip_seconds{address="a", instance="1"}', values: 0.1+0x120}
+      - {series: 'poolfs_mount_server_round_trip_seconds{address="b", instance="1"}', values: 0.001+0x120}
+      - {series: 'poolfs_mount_server_round_trip_seconds{address="a", instance="2"}', values: 0.1+0x120}
+      - {series: 'poolfs_mount_server_round_trip_seconds{address="b", instance="2"}', values: 0.001+0x120}
+      - {series: 'poolfs_mount_server_round_trip_seconds{address="a", instance="slow"}', values: 0.9+0x120}
+      - {series: 'poolfs_mount_server_round_trip_seconds{address="b", instance="slow"}', values: 0.9+0x120}
+      - {series: 'poolfs_mount_free_host_records{job="a"}', values: 5+0x120}
+      - {series: 'poolfs_mount_host_records{job="a"}', values: 100+0x120}
+      - {series: 'poolfs_mount_free_host_records{job="b"}', values: 50+0x120}
+      - {series: 'poolfs_mount_host_records{job="b"}', values: 100+0x120}
     alert_rule_test:
+      - alertname: PoolfsRedundancyLost
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: critical, member: "0"}
+            exp_annotations: {summary: Member 0 would not survive a further failure; see poolfs status}
+      - alertname: PoolfsReplicaSlow
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, member: "0"}
+            exp_annotations: {summary: A replica of member 0 is slow or excluded; poolfs top names it}
+      - alertname: PoolfsServerSlow
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, address: a}
+            exp_annotations: {summary: The median host has a round-trip time of 100ms to a}
+      - alertname: PoolfsFewHostRecords
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, job: a}
+            exp_annotations: {summary: Only 5% of the host records are free}
       - alertname: PoolfsServerUnreachable
         eval_time: 2h
         exp_alerts:
@@ -54,13 +89,13 @@ tests:
       - alertname: PoolfsLowHitRate
         eval_time: 2h
         exp_alerts:
-          - exp_labels: {severity: info, tree: "1"}
-            exp_annotations: {summary: Less than 20% of the lookups in cache tree 1 are hits}
+          - exp_labels: {severity: info, tree: "1", path: /cache1}
+            exp_annotations: {summary: Less than 20% of the lookups in cache tree /cache1 are hits}
       - alertname: PoolfsCacheTooSmall
         eval_time: 2h
         exp_alerts:
-          - exp_labels: {severity: info, tree: "1"}
-            exp_annotations: {summary: Cache tree 1 loses entries within an hour of their last use}
+          - exp_labels: {severity: info, tree: "1", path: /cache1}
+            exp_annotations: {summary: Cache tree /cache1 loses entries within an hour of their last use}
       - alertname: PoolfsMixedVersions
         eval_time: 2h
         exp_alerts:

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "metrics/cache_metrics.h"
 #include "support/system_calls.h"
 #include "support/test_cluster.h"
 
@@ -59,10 +60,16 @@ TEST(MonitoringTest, MetricsAndStatusShowTheEventsOfAllHosts) {
 
   const std::string metrics_url = find_url("serving metrics on (\\S+)");
   std::string metrics;
-  for (const char* sample :
-       {R"(cache_hits_total{tree="1"} 2)", R"(cache_hit_bytes_total{tree="1"} 14)",
-        R"(cache_stores_total{tree="1"} 1)", R"(cache_files{tree="1"} 2)",
-        R"(errors_total{errno="EFBIG"} 1)"}) {
+  const auto status =
+      nlohmann::json::parse(run_poolfs_checked({"status", cluster.get_pool_location(), "--json"}));
+  const auto path = status["cache_trees"][0]["path"].get<std::string>();
+  EXPECT_THAT(path, testing::EndsWith("/cache"));
+  const std::string labels = fmt::format(R"({{path="{}",tree="1"}})", path);
+  for (const std::string& sample : std::vector<std::string>{
+           "cache_hits_total" + labels + " 2", "cache_hit_bytes_total" + labels + " 14",
+           "cache_stores_total" + labels + " 1", "cache_files" + labels + " 2",
+           fmt::format("host_records {}", status["max_hosts"].get<int>()),
+           R"(errors_total{errno="EFBIG"} 1)"}) {
     ASSERT_TRUE(wait_until([&] {
       metrics = fetch_url(metrics_url);
       return metrics.find(fmt::format("\npoolfs_mount_{}\n", sample)) != std::string::npos;
@@ -85,6 +92,13 @@ TEST(MonitoringTest, MetricsAndStatusShowTheEventsOfAllHosts) {
                               R"((4\.0 MiB +2 +[0-9.]+% +0 +- +\S*/cache\n))", "(HITS/S)"}) {
     wait_for_match([&] { return watch->read_standard_output(); }, pattern);
   }
+}
+
+// A label keeps the last 48 bytes of a path, which can split a character.
+TEST(MonitoringTest, PathLabelIsValidUtf8) {
+  std::vector<MetricSample> samples;
+  add_cache_samples({.label = "\xa9/café"}, samples);
+  EXPECT_EQ(samples.at(0).labels.at("path"), R"(\xa9/café)");
 }
 
 TEST(MonitoringTest, LookupsOfAPublishAreNoMisses) {

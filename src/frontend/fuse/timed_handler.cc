@@ -69,11 +69,19 @@ std::vector<std::string> get_opcode_names() {
 Reply TimedHandler::handle_request(Request& request) {
   const uint32_t opcode = request.header.opcode;
   using Clock = std::chrono::steady_clock;
-  const bool is_timed =
-      latencies_ != nullptr && opcode < kOpcodeLimit && (kRecordedOpcodeMask >> opcode & 1) != 0;
+  const bool is_timed = opcode < kOpcodeLimit && (kRecordedOpcodeMask >> opcode & 1) != 0;
   const Clock::time_point start_time = is_timed ? Clock::now() : Clock::time_point();
+  const size_t written_size = opcode == FUSE_WRITE ? request.payload.size() : 0;
   Reply reply = handler_.handle_request(request);
-  if (is_timed) latencies_->record_latency(opcode, Clock::now() - start_time);
+  if (is_timed) {
+    const Clock::duration latency = Clock::now() - start_time;
+    if (latencies_ != nullptr) latencies_->record_latency(opcode, latency);
+    // The duration of SETLKW depends on the holder of the lock.
+    if (opcode != FUSE_SETLKW) {
+      meter_.record_request(latency, opcode == FUSE_READ ? reply.value_or(0) : written_size,
+                            !reply && is_serious_error(reply.error().code));
+    }
+  }
   if (reply) return reply;
   errors_.count_error(reply.error().code);
   if (reply.error().is_outage && !request.stop_token.stop_requested()) ++errors_.timed_out_count;

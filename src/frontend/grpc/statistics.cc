@@ -21,6 +21,10 @@ void Statistics::record_call(size_t method_index, StatusCode code, const Call& c
   ++call_counts_[method_index][static_cast<size_t>(code)];
   received_bytes_ += call.received_size;
   sent_bytes_ += call.sent_size;
+  if (traffic_meter == nullptr) return;
+  traffic_meter->record_request(
+      duration, call.received_size + call.sent_size,
+      code == StatusCode::kResourceExhausted || code == StatusCode::kUnavailable);
 }
 
 MetricSources Statistics::make_metric_sources() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/traffic_meter.h"
 #include "frontend/grpc/methods/methods.h"
 #include "metrics/metrics_endpoint.h"
 
@@ -16,6 +17,7 @@ class Statistics {
   // The result refers to this object.
   MetricSources make_metric_sources();
 
+  TrafficMeter* traffic_meter = nullptr;  // Set before the first call, or never.
   std::atomic<uint64_t> queued_count = 0;
 
  private:

@@ -1,15 +1,26 @@
 #include "frontend/http/statistics.h"
 
 namespace poolfs::http {
+namespace {
 
-void Statistics::record_response(Method method, const Response& response,
+// Those of kSeriousErrors, and of an overload.
+constexpr std::array<unsigned, 4> kSeriousStatuses = {413, 500, 503, 507};
+
+}  // namespace
+
+void Statistics::record_response(Method method, const Response& response, uint64_t received_size,
                                  std::chrono::nanoseconds latency) {
   latencies_.record_latency(static_cast<size_t>(method), latency);
+  const bool is_hit = method == Method::kGet && (response.status == status::kOk ||
+                                                 response.status == status::kPartialContent);
+  const uint64_t served_size = is_hit ? response.size : 0;
+  if (traffic_meter != nullptr) {
+    traffic_meter->record_request(latency, received_size + served_size,
+                                  std::ranges::count(kSeriousStatuses, response.status) > 0);
+  }
   const std::lock_guard lock(mutex_);
   ++response_counts_[{method, response.status}];
-  if (method == Method::kGet &&
-      (response.status == status::kOk || response.status == status::kPartialContent))
-    response_bytes_ += response.size;
+  response_bytes_ += served_size;
 }
 
 void Statistics::record_action_lookup(const Response& response) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "common/traffic_meter.h"
 #include "frontend/http/methods/request.h"
 #include "metrics/metrics_endpoint.h"
 
@@ -11,11 +12,13 @@ namespace poolfs::http {
 // Thread-safe.
 class Statistics {
  public:
-  void record_response(Method method, const Response& response, std::chrono::nanoseconds latency);
+  void record_response(Method method, const Response& response, uint64_t received_size,
+                       std::chrono::nanoseconds latency);
   void record_action_lookup(const Response& response);
   // The result refers to this object.
   MetricSources make_metric_sources();
 
+  TrafficMeter* traffic_meter = nullptr;  // Set before the first request, or never.
   std::atomic<uint64_t> connection_count = 0;
   std::atomic<uint64_t> overload_refusal_count = 0;
   std::atomic<uint64_t> queued_count = 0;

@@ -230,6 +230,7 @@ Result<size_t> read_cacheable_data(Context& context, const Inode& inode,
 
 Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
                         std::span<const std::byte> data, DataLifetime lifetime) {
+  context.effects.written_size += data.size();
   if (offset > kMaxFileSize - data.size()) return make_error(EFBIG);
   const uint64_t new_size = std::max<uint64_t>(inode.record.size, offset + data.size());
   if (new_size > inode.record.size) TRY(prepare_growth(context, inode, new_size, offset));

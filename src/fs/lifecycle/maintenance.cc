@@ -154,8 +154,10 @@ Result<void> Maintenance::finish_work() {
 Result<void> Maintenance::send_heartbeat(const std::stop_token& stop_token,
                                          TimeExchange time_exchange) {
   const ExclusiveSection section(is_sending_heartbeat_);
-  return section.is_entered() ? membership_.send_heartbeat(stop_token, time_exchange)
-                              : Result<void>();
+  if (!section.is_entered()) return {};
+  const auto summary = volume_.get_traffic_recorder().take_summary(
+      *membership_.get_pool_context().pool, TrafficRecorder::Clock::now());
+  return membership_.send_heartbeat(stop_token, time_exchange, summary);
 }
 
 Result<void> Maintenance::visit_partitions(const std::stop_token& stop_token) {

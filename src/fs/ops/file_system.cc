@@ -52,6 +52,19 @@ uint32_t MountSupport::get_space_sample_cost(const FileSystem& file_system) {
                                  : divide_up(layout.get_worker_count(), kWorkersPerUnit);
 }
 
+TrafficMeter& MountSupport::start_traffic_recording(FileSystem& file_system) {
+  return file_system.volume_->get_traffic_recorder().start_recording();
+}
+
+Result<Usage> MountSupport::load_host_record_usage(FileSystem& file_system, const Caller& caller) {
+  const auto hosts =
+      TRY(file_system.volume_->run_with_connection(caller.stop_token, load_host_table));
+  Usage usage;
+  usage.capacity = hosts.size();
+  for (const HostWords& host : hosts) usage.used += host.get_record().state != HostState::kFree;
+  return usage;
+}
+
 std::chrono::milliseconds MountSupport::get_lease(const FileSystem& file_system) {
   return std::chrono::milliseconds(
       file_system.volume_->get_layout().get_geometry().lease_milliseconds);

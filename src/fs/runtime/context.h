@@ -39,7 +39,8 @@ using ShardTimes = std::array<ShardTime, 2>;
 // What the host applies to its own state once an attempt has committed.
 struct CommitEffects {
   UsageChanges usage_changes;
-  CacheEvent cache_event;  // Also applied if a read ends with ENOENT.
+  CacheEvent cache_event;     // Also applied if a read ends with ENOENT.
+  uint64_t written_size = 0;  // Of file data, for the TrafficRecorder.
   ShardTimes shard_times;
   std::optional<SlotIndex> slot_to_reclaim;
   std::array<SlotLock, 2> shard_locks;  // Held until the commit has ended.

@@ -122,7 +122,8 @@ void Membership::begin_leave() {
 }
 
 Result<void> Membership::send_heartbeat(const std::stop_token& stop_token,
-                                        TimeExchange time_exchange) {
+                                        TimeExchange time_exchange,
+                                        const std::optional<TrafficSummary>& summary) {
   destroy_fenced_incarnation();
   std::unique_lock lock(mutex_);
   Incarnation& incarnation = incarnations_.back();
@@ -131,7 +132,7 @@ Result<void> Membership::send_heartbeat(const std::stop_token& stop_token,
   ReconnectingConnection& connection = incarnation.host->get_monitor_connection();
   connection.exchange_stop_token(&stop_token);
   const std::chrono::nanoseconds start_time = get_environment().get_monotonic_time();
-  auto result = incarnation.heartbeat_sender.send_heartbeat(hazards_, time_exchange);
+  auto result = incarnation.heartbeat_sender.send_heartbeat(hazards_, time_exchange, summary);
   if (result && get_heartbeat_age() > kMaxHeartbeatGap)
     first_heartbeat_time_ = get_environment().get_monotonic_time();
   if (result) heartbeat_time_ = start_time;

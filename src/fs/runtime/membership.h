@@ -65,7 +65,8 @@ class Membership {
 
   Result<void> add_incarnation(const std::stop_token& stop_token);
   // Not for concurrent calls.
-  Result<void> send_heartbeat(const std::stop_token& stop_token, TimeExchange time_exchange);
+  Result<void> send_heartbeat(const std::stop_token& stop_token, TimeExchange time_exchange,
+                              const std::optional<TrafficSummary>& summary);
   // The time since the start of the latest heartbeat that has succeeded.
   std::chrono::nanoseconds get_heartbeat_age() const {
     return get_environment().get_monotonic_time() - heartbeat_time_.load();

@@ -27,6 +27,9 @@ Result<void> Volume::join_pool() {
 
 Result<void> Volume::run_operation(const Caller& caller, Access access, Body body) {
   if (access == Access::kWrite && is_read_only()) return make_error(EROFS);
+  const bool is_timed =
+      (access == Access::kRead || access == Access::kWrite) && traffic_recorder_.is_recording();
+  const auto start_time = is_timed ? TrafficMeter::Clock::now() : TrafficMeter::Clock::time_point();
   if (!deferred_transactions_.is_empty()) [[unlikely]] {
     TRY(run_deferred_tasks(deferred_transactions_, caller.stop_token));
   }
@@ -44,8 +47,16 @@ Result<void> Volume::run_operation(const Caller& caller, Access access, Body bod
     });
     if (is_time_outdated) [[unlikely]]
       renew_directory_times(caller, outputs.shard_times);
-    if (get_retry_reason(result) != RetryReason::kNeedsRetryAction) return result;
-    TRY(run_retry_action(caller, outputs.retry_action, access));
+    if (get_retry_reason(result) == RetryReason::kNeedsRetryAction) {
+      TRY(run_retry_action(caller, outputs.retry_action, access));
+      continue;
+    }
+    if (is_timed && outputs.tree != 0) {
+      traffic_recorder_.get_tree_meter(tree_counters_, outputs.tree)
+          .record_request(TrafficMeter::Clock::now() - start_time, result ? outputs.byte_count : 0,
+                          !result && is_serious_error(result.error().code));
+    }
+    return result;
   }
 }
 
@@ -76,6 +87,9 @@ Result<void> Volume::run_on_worker(const WorkerLease& lease, const Caller& calle
       worker.txn.refresh_global_words(ClockWord::get_address(get_layout()));
     consumer = context.space_consumer.value_or(SpaceConsumer{});
     outputs.retry_action = context.retry_action;
+    outputs.tree = effects.cache_event.tree != 0 ? effects.cache_event.tree : consumer.tree;
+    outputs.byte_count = effects.cache_event.kind == CacheEvent::kHit ? effects.cache_event.size
+                                                                      : effects.written_size;
     if (!result) effects.shard_locks = {};
     return result;
   };

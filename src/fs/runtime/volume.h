@@ -13,6 +13,7 @@
 #include "fs/state/pending_accesses.h"
 #include "fs/state/read_ahead.h"
 #include "fs/state/shard_states.h"
+#include "fs/state/traffic_recorder.h"
 #include "fs/state/tree_counters.h"
 #include "fs/state/unpin_counter.h"
 #include "fs/state/worker_state.h"
@@ -91,6 +92,7 @@ class Volume {
   DistributedDirectories& get_distributed_directories() { return distributed_directories_; }
   SnapshotCache& get_snapshot_cache() { return services_.get_snapshot_cache(); }
   TreeCounters& get_tree_counters() { return tree_counters_; }
+  TrafficRecorder& get_traffic_recorder() { return traffic_recorder_; }
   void set_has_budgets(bool has_budgets) { has_budgets_ = has_budgets; }
   Evictor& get_evictor() { return services_.get_evictor(); }
   WorkerPool& get_workers() { return membership_.get_workers(); }
@@ -145,6 +147,8 @@ class Volume {
   struct AttemptOutputs {
     RetryAction retry_action;
     ShardTimes shard_times;
+    uint16_t tree = 0;        // The cache tree that it has accessed.
+    uint64_t byte_count = 0;  // That it has written, or the size of its hit.
   };
 
   // Passes `body` to `run_body` as a Body, and returns the value of its last attempt.
@@ -191,6 +195,7 @@ class Volume {
   DistributedDirectories distributed_directories_;
   UnpinCounter unpin_counter_;
   TreeCounters tree_counters_;
+  TrafficRecorder traffic_recorder_;
   std::atomic<bool> has_budgets_ = false;
   std::atomic<bool> loan_lock_ = false;
   std::atomic<uint32_t> handle_count_ = 0;

@@ -9,6 +9,8 @@
 
 namespace poolfs {
 
+class TrafficMeter;
+
 // What one attempt adds to the counts of `tree`, if it is the operation's last.
 struct CacheEvent {
   enum Kind : uint8_t { kNone, kHit, kMiss, kStore };
@@ -93,6 +95,7 @@ class TreeCounters {
     std::atomic<Timestamp> change_time = 0;
     std::atomic<bool> needs_recount = false;
     std::array<std::atomic<uint64_t>, kCacheCounterCount> counts{};  // Since this host joined.
+    std::atomic<TrafficMeter*> traffic_meter = nullptr;  // Owned by the TrafficRecorder.
   };
 
   TreeCounters() = default;

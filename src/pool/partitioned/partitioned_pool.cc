@@ -25,6 +25,12 @@ class PartitionedPool final : public Pool {
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   Result<void> poll_data_members(const std::stop_token& stop_token) override;
 
+  std::vector<TrafficMeter*> list_member_meters() override {
+    std::vector<TrafficMeter*> meters;
+    for (const auto& member : members_)
+      std::ranges::copy(member->list_member_meters(), std::back_inserter(meters));
+    return meters;
+  }
   std::vector<ServerStatus> get_server_statuses() override {
     std::vector<ServerStatus> statuses;
     for (const auto& member : members_) {

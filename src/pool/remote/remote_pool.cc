@@ -30,22 +30,38 @@ Result<void> send_revocation(ClientSocket& socket, uint64_t incarnation,
 
 // What the connections of one incarnation share.
 struct RemotePool::Transport {
-  Transport(ServerConnector& server_connector, uint64_t incarnation)
-      : connector(server_connector), sockets(connector, incarnation) {}
+  Transport(ServerConnector& server_connector, TrafficMeter& traffic_meter, uint64_t incarnation)
+      : connector(server_connector), meter(traffic_meter), sockets(connector, incarnation) {}
 
   RequestOutcome execute_request(std::span<PoolOperation> operations, uint64_t epoch,
                                  const std::stop_token& stop_token) {
     const Clock::time_point start_time = Clock::now();
     RequestOutcome outcome = sockets.finish_request(
         sockets.start_request(operations, epoch, stop_token), operations, stop_token);
-    if (outcome.result && connector.get_locator() == nullptr &&
-        estimate_transfer_size(operations) <= kMaxTimedRequestSize) {
-      connector.record_round_trip(Clock::now() - start_time);
-    }
+    const Clock::duration latency = Clock::now() - start_time;
+    const size_t size = estimate_transfer_size(operations);
+    if (outcome.result && connector.get_locator() == nullptr && size <= kMaxTimedRequestSize)
+      connector.record_round_trip(latency);
+    record_request(latency, size, outcome);
     return outcome;
   }
 
+  // Records only the remaining wait, since the caller may have waited for a slower server first.
+  RequestOutcome finish_request(SocketPool::StartedRequest request,
+                                std::span<PoolOperation> operations,
+                                const std::stop_token& stop_token) {
+    const Clock::time_point start_time = Clock::now();
+    RequestOutcome outcome = sockets.finish_request(std::move(request), operations, stop_token);
+    record_request(Clock::now() - start_time, estimate_transfer_size(operations), outcome);
+    return outcome;
+  }
+
+  void record_request(Clock::duration latency, size_t size, const RequestOutcome& outcome) {
+    meter.record_request(latency, size, !outcome.result && outcome.result.error().code != EINTR);
+  }
+
   ServerConnector& connector;
+  TrafficMeter& meter;
   SocketPool sockets;
   BatchCoalescer coalescer{std::bind_front(&Transport::execute_request, this)};
 };
@@ -78,8 +94,8 @@ class RemotePool::Connection final : public PoolConnection {
     const RequestLimiter::Permit permit = std::move(permit_);
     auto request = std::exchange(started_request_, std::nullopt);
     if (!request) return execute(batch, stop_token);
-    return accept_outcome(
-        batch, transport_->sockets.finish_request(std::move(*request), batch, stop_token));
+    return accept_outcome(batch,
+                          transport_->finish_request(std::move(*request), batch, stop_token));
   }
 
   Result<void> reconnect(const std::stop_token& stop_token) override {
@@ -155,7 +171,7 @@ std::unique_ptr<PoolConnection> RemotePool::create_connection(uint64_t incarnati
   std::erase_if(transports_, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<Transport> transport = transports_[incarnation].lock();
   if (!transport) {
-    transport = std::make_shared<Transport>(connector_, incarnation);
+    transport = std::make_shared<Transport>(connector_, meter_, incarnation);
     transports_[incarnation] = transport;
   }
   return std::make_unique<Connection>(std::move(transport), connector_);

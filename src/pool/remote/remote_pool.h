@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "common/traffic_meter.h"
 #include "pool/pool.h"
 #include "pool/remote/server_connector.h"
 
@@ -30,6 +31,7 @@ class RemotePool final : public Pool {
   bool is_remote() const override { return true; }
   HistoryPoint get_latest_point() const override { return connector_.get_latest_point(); }
   std::vector<ServerStatus> get_server_statuses() override { return {connector_.get_status()}; }
+  std::vector<TrafficMeter*> list_member_meters() override { return {&meter_}; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   Result<void> revoke_incarnation(uint64_t incarnation) override;
   Result<void> revoke_with_retries(uint64_t incarnation,
@@ -40,6 +42,7 @@ class RemotePool final : public Pool {
   struct Transport;
 
   ServerConnector connector_;
+  TrafficMeter meter_{/*shard_count=*/2};
   std::mutex mutex_;
   std::map<uint64_t, std::weak_ptr<Transport>> transports_;  // By incarnation.
 };

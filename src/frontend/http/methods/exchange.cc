@@ -100,7 +100,7 @@ Response Exchange::make_response() {
   Result<Response> result = execute_request();
   change_entry_.reset();
   Response response = result ? std::move(*result) : make_error_response(method_, result.error());
-  listener_.statistics.record_response(method_, response,
+  listener_.statistics.record_response(method_, response, received_size_,
                                        std::chrono::steady_clock::now() - start_time_);
   if (is_action_lookup_) listener_.statistics.record_action_lookup(response);
   if (admission_.should_miss_on_outage && response.status == status::kServiceUnavailable &&

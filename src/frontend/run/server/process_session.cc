@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "frontend/mount_api/node_id.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::run {
 
@@ -12,13 +13,22 @@ uint64_t generate_secret() {
   return secret >> 1;
 }
 
+ProcessSession::ProcessSession(FileSystem& file_system, KernelFiles& kernel, Caller caller)
+    : executor_(file_system, kernel, std::move(caller)),
+      traffic_meter_(MountSupport::start_traffic_recording(file_system)),
+      directories_(file_system) {}
+
 void ProcessSession::serve_request(Slot& slot) {
   const RpcRequest request = slot.request;
   // Keeps the compiler from loading a field from the slot again after it was checked.
   std::atomic_signal_fence(std::memory_order_seq_cst);
   int64_t result = kFallback;
   if (const auto index = static_cast<size_t>(request.operation); index < kOperationCount) {
+    const auto start_time = TrafficMeter::Clock::now();
     result = encode_result(run_call(slot, request));
+    // A call that falls back, as each failure does, is recorded as a FUSE request.
+    if (result != kFallback)
+      traffic_meter_.record_request(TrafficMeter::Clock::now() - start_time, 0, false);
     ++(result == kFallback ? fallback_counts_ : served_counts_)[index];
   }
   slot.result = result;

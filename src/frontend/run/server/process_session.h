@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/traffic_meter.h"
 #include "frontend/run/authorization/reachable_directories.h"
 #include "frontend/run/client/shared_memory.h"
 #include "frontend/run/server/call_counts.h"
@@ -14,8 +15,7 @@ uint64_t generate_secret();
 // serve_request() must not overlap.
 class ProcessSession {
  public:
-  ProcessSession(FileSystem& file_system, KernelFiles& kernel, Caller caller)
-      : executor_(file_system, kernel, std::move(caller)), directories_(file_system) {}
+  ProcessSession(FileSystem& file_system, KernelFiles& kernel, Caller caller);
 
   const Caller& get_caller() const { return executor_.get_caller(); }
   // Until then, every call falls back.
@@ -29,6 +29,7 @@ class ProcessSession {
   Result<int64_t> run_call(Slot& slot, const RpcRequest& request);
 
   const Executor executor_;
+  TrafficMeter& traffic_meter_;
   std::atomic<bool> is_granted_ = false;
   ReachableDirectories directories_;
   std::array<std::atomic<uint64_t>, kOperationCount> served_counts_{};
