@@ -12,6 +12,7 @@
 #include "fs/directory/placement.h"
 #include "fs/inode/inode.h"
 #include "fs/mount_support.h"
+#include "fs/reclaim/reclaim.h"
 #include "fs/transfer_support.h"
 #include "simulation/cluster/cluster.h"
 #include "support/result_assertions.h"
@@ -287,6 +288,22 @@ TEST_F(DirectoryPlacementTest, TableScanFindsADistributedDirectoryOnce) {
     directory_count += REQUIRE(get_client().list_inode_versions({}, kRootInode, page)).count;
   }
   EXPECT_EQ(directory_count, 2);
+}
+
+// Another host may reclaim a queued orphan, and any record may then reuse its slot.
+TEST_F(DirectoryPlacementTest, ReclamationIgnoresAQueuedSlotThatHoldsAFurtherCopy) {
+  const InodeNumber tree = make_tree("cache");
+  const InodeNumber directory = make_directory(tree, "cas");
+  const PartitionIndex other_partition{(to_integer(load_home_copy(directory).get_partition()) + 1) %
+                                       kPartitionCount};
+  Volume& volume = TransferSupport::get_volume(get_client());
+  const TableEntry copy = REQUIRE(volume.run({}, Access::kRead, [&](Context& context) {
+    return find_entry(context.txn, {RecordKind::kInode, directory, {}, other_partition});
+  }));
+  REQUIRE(get_writer().remove_directory({}, tree, "cas"));
+  volume.get_orphans().push(copy.slot);
+  REQUIRE(reclaim_own_orphans(volume, {}, {}));
+  EXPECT_EQ(find_errors(), "");
 }
 
 TEST_F(DirectoryPlacementTest, FsckFindsACopyThatDiffers) {

@@ -105,7 +105,7 @@ Result<bool> release_retained_names(Volume& volume, const std::stop_token& stop_
         TRY(load_unvalidated_retention_request(connection, partition)).value != 0)
       partitions.insert(partition);
   }
-  if (partitions.size() == 0) return false;
+  if (partitions.empty()) return false;
   bool has_released = false;
   const auto leaves = TRY(collect_overflow_tree_leaves(connection, partitions, std::nullopt));
   TRY(scan_leaf_pages(connection, leaves, kHasRetainedName, [&](std::vector<ListedSlot> slots) {

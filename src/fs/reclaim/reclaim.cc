@@ -56,7 +56,9 @@ Result<std::vector<SlotWord>> select_unchanged_slots(Volume& volume,
 
 Result<Outcome> reclaim_inode(Context& context, Inode& inode, const Word& scanned_word,
                               std::span<const InodeNumber> protected_inodes) {
-  if (!inode.record.needs_reclamation()) return Outcome::kSkipped;
+  // The slot may have been reused since it was queued. A further copy of a removed directory has no
+  // reclaim bit: only its home copy, in whose partition the hazard slots are, frees it.
+  if (!inode.has_reclaim_bit) return Outcome::kSkipped;
   // R9: `protected_inodes` is valid only for `scanned_word`, which was loaded before the hazard
   // scan. If the slot has changed, a host may have opened the inode since. Two cases need no scan:
   // an inode with kDeleting cannot be opened, and blocks beyond the size (kHasExcessBlocks) cannot
