@@ -2,60 +2,30 @@
 
 #include <algorithm>
 
+#include "pool/multi_member_pool.h"
 #include "pool/partitioned/partitioned_batch.h"
 #include "pool/partitioned/run_verifier.h"
 
 namespace poolfs {
 namespace {
 
-class PartitionedPool final : public Pool {
+class PartitionedPool final : public MultiMemberPool {
  public:
   PartitionedPool(std::string location, const PartitionMap& map,
                   std::vector<std::shared_ptr<Pool>> members, Environment& environment)
-      : location_(std::move(location)),
+      : MultiMemberPool(std::move(location), std::move(members)),
         map_(map),
-        members_(std::move(members)),
         environment_(environment),
-        verifier_(map_, members_, environment) {}
+        verifier_(map_, get_members(), environment) {}
 
-  const std::string& get_location() const override { return location_; }
   uint64_t get_size() const override { return map_.get_pool_size(); }
-  bool is_remote() const override { return members_.front()->is_remote(); }
-  uint32_t get_member_count() const override { return map_.partition_count; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   Result<void> poll_data_members(const std::stop_token& stop_token) override;
-
-  std::vector<TrafficMeter*> list_member_meters() override {
-    std::vector<TrafficMeter*> meters;
-    for (const auto& member : members_)
-      std::ranges::copy(member->list_member_meters(), std::back_inserter(meters));
-    return meters;
-  }
-  std::vector<ServerStatus> get_server_statuses() override {
-    std::vector<ServerStatus> statuses;
-    for (const auto& member : members_) {
-      std::ranges::copy(member->get_server_statuses(), std::back_inserter(statuses));
-    }
-    return statuses;
-  }
-
-  Result<void> revoke_incarnation(uint64_t incarnation) override {
-    for (const auto& member : members_) TRY(member->revoke_incarnation(incarnation));
-    return {};
-  }
-
-  Result<void> revoke_with_retries(uint64_t incarnation,
-                                   const std::stop_token& stop_token) override {
-    for (const auto& member : members_) TRY(member->revoke_with_retries(incarnation, stop_token));
-    return {};
-  }
 
  private:
   class Connection;
 
-  const std::string location_;
   const PartitionMap map_;
-  const std::vector<std::shared_ptr<Pool>> members_;
   Environment& environment_;
   RunVerifier verifier_;
   std::optional<uint32_t> polled_index_;
@@ -64,7 +34,10 @@ class PartitionedPool final : public Pool {
 class PartitionedPool::Connection final : public PoolConnection {
  public:
   Connection(PartitionedPool& pool, uint64_t incarnation)
-      : pool_(pool), incarnation_(incarnation), members_(pool.members_.size()), parts_(pool.map_) {}
+      : pool_(pool),
+        incarnation_(incarnation),
+        members_(pool.get_members().size()),
+        parts_(pool.map_) {}
 
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
@@ -144,12 +117,13 @@ class PartitionedPool::Connection final : public PoolConnection {
 
   MemberState& get_state(PartitionIndex partition) { return members_[to_integer(partition)]; }
   HistoryPoint get_latest_point(PartitionIndex partition) const {
-    return pool_.members_[to_integer(partition)]->get_latest_point();
+    return pool_.get_members()[to_integer(partition)]->get_latest_point();
   }
 
   PoolConnection& get_member(PartitionIndex partition) {
     std::unique_ptr<PoolConnection>& member = get_state(partition).connection;
-    if (!member) member = pool_.members_[to_integer(partition)]->create_connection(incarnation_);
+    if (!member)
+      member = pool_.get_members()[to_integer(partition)]->create_connection(incarnation_);
     return *member;
   }
 
@@ -180,7 +154,7 @@ class PartitionedPool::Connection final : public PoolConnection {
         (to_integer(raises[failed_index].offset) - to_integer(get_high_water_mark_address(0))) /
         sizeof(Word);
     state.refused_subject = PartitionIndex(subject_index);
-    return make_error(ECONNRESET, "{}: the server of member {} has restarted", pool_.location_,
+    return make_error(ECONNRESET, "{}: the server of member {} has restarted", pool_.get_location(),
                       subject_index);
   }
 
@@ -203,7 +177,7 @@ Result<void> PartitionedPool::poll_data_members(const std::stop_token& stop_toke
                     : static_cast<uint32_t>(environment_.generate_random() % count);
   polled_index_ = (previous_index + 1) % count;
   // The wait for an unreachable member would stop the visits of the others.
-  if (!std::ranges::all_of(members_[*polled_index_]->get_server_statuses(),
+  if (!std::ranges::all_of(get_members()[*polled_index_]->get_server_statuses(),
                            &ServerStatus::is_connected)) {
     return {};
   }

@@ -5,6 +5,7 @@
 
 #include "pool/mapped/dependent_read.h"
 #include "pool/mapped/pool_memory.h"
+#include "pool/multi_member_pool.h"
 #include "pool/remote/single_flight.h"
 #include "pool/striped/striped_member.h"
 #include "pool/striped/striped_step.h"
@@ -24,56 +25,25 @@ void skip_striped_dependencies(std::span<PoolOperation> batch, uint64_t unstripe
   }
 }
 
-class StripedPool final : public Pool {
+class StripedPool final : public MultiMemberPool {
  public:
   StripedPool(std::string location, const StripeGeometry& geometry,
               std::vector<std::shared_ptr<Pool>> members, Environment& environment)
-      : location_(std::move(location)),
+      : MultiMemberPool(std::move(location), std::move(members)),
         geometry_(geometry),
-        members_(std::move(members)),
         verification_(environment) {}
 
-  const std::string& get_location() const override { return location_; }
   uint64_t get_size() const override { return geometry_.get_pool_size(); }
-  bool is_remote() const override { return true; }
-  uint32_t get_member_count() const override { return geometry_.member_count; }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
   std::unique_ptr<PoolConnection> create_metadata_connection(uint64_t incarnation) override {
-    return members_[0]->create_connection(incarnation);
+    return get_members()[0]->create_connection(incarnation);
   }
   Result<void> poll_data_members(const std::stop_token& stop_token) override;
-
-  std::vector<TrafficMeter*> list_member_meters() override {
-    std::vector<TrafficMeter*> meters;
-    for (const auto& member : members_)
-      std::ranges::copy(member->list_member_meters(), std::back_inserter(meters));
-    return meters;
-  }
-  std::vector<ServerStatus> get_server_statuses() override {
-    std::vector<ServerStatus> statuses;
-    for (const auto& member : members_) {
-      std::ranges::copy(member->get_server_statuses(), std::back_inserter(statuses));
-    }
-    return statuses;
-  }
-
-  Result<void> revoke_incarnation(uint64_t incarnation) override {
-    for (const auto& member : members_) TRY(member->revoke_incarnation(incarnation));
-    return {};
-  }
-
-  Result<void> revoke_with_retries(uint64_t incarnation,
-                                   const std::stop_token& stop_token) override {
-    for (const auto& member : members_) TRY(member->revoke_with_retries(incarnation, stop_token));
-    return {};
-  }
 
  private:
   class Connection;
 
-  const std::string location_;
   const StripeGeometry geometry_;
-  const std::vector<std::shared_ptr<Pool>> members_;
   SingleFlight verification_;
   std::mutex mutex_;
   // The run of each member when a connection last verified the high-water marks.
@@ -84,13 +54,13 @@ class StripedPool final : public Pool {
 class StripedPool::Connection final : public PoolConnection {
  public:
   Connection(StripedPool& pool, uint64_t incarnation) : pool_(pool), step_(pool.geometry_) {
-    for (const auto& member : pool.members_) {
+    for (const auto& member : pool.get_members()) {
       members_.emplace_back(*member, incarnation);
     }
   }
 
   Word get_version() const override {
-    const HistoryPoint point = pool_.members_[0]->get_latest_point();
+    const HistoryPoint point = pool_.get_members()[0]->get_latest_point();
     return {point.position, point.run_id};
   }
 
@@ -192,7 +162,7 @@ class StripedPool::Connection final : public PoolConnection {
   tl::unexpected<Error> report_refused_high_water_mark() {
     const std::scoped_lock lock(pool_.mutex_);
     pool_.verified_run_ids_.clear();
-    return make_error(ECONNRESET, "{}: a server has restarted", pool_.location_);
+    return make_error(ECONNRESET, "{}: a server has restarted", pool_.get_location());
   }
 
   Result<size_t> execute_steps(std::span<PoolOperation> batch, const std::stop_token& stop_token) {
