@@ -1,0 +1,130 @@
+// Pauses a transaction over two words in two partitions at each of its accesses.
+#include <gtest/gtest.h>
+
+#include "simulation/cluster/cluster.h"
+#include "support/result_assertions.h"
+#include "txn/transaction.h"
+
+namespace poolfs::simulation {
+namespace {
+
+// A worker that has joined nothing.
+class Client {
+ public:
+  Client(Cluster& cluster, uint32_t worker)
+      : process(cluster.get_simulator().add_process(fmt::format("client{}", worker))),
+        pool_context_(REQUIRE(attach_pool(process.get_pool(), process))),
+        connection_(*pool_context_),
+        txn_(connection_, WorkerIndex{worker}) {
+    txn_.set_sequence(REQUIRE(recover_worker(connection_, WorkerIndex{worker})));
+  }
+
+  // Adds 1 to the word of each of `partitions`. Unless `may_vote`, the commit is ordered.
+  void increment_words(std::initializer_list<uint32_t> partitions, bool may_vote = true) {
+    if (!may_vote) txn_.resume_history({.conflict_count = 2});
+    EXPECT_TRUE(run_transaction(txn_, [&]() -> Result<void> {
+      for (const uint32_t partition : partitions)
+        TRY(txn_.store(get_word(partition), TRY(txn_.load(get_word(partition))) + 1));
+      return {};
+    }));
+  }
+  std::array<uint64_t, 2> load_words() {
+    return REQUIRE(run_transaction(txn_, [&]() -> Result<std::array<uint64_t, 2>> {
+      return std::array{TRY(txn_.load(get_word(0))), TRY(txn_.load(get_word(1)))};
+    }));
+  }
+
+  Process& process;
+
+ private:
+  PoolOffset get_word(uint32_t partition) const {
+    constexpr uint32_t kUnusedIndex = 40;
+    return pool_context_->layout.get_global_word(kUnusedIndex, PartitionIndex{partition});
+  }
+
+  std::unique_ptr<PoolContext> pool_context_;
+  ReconnectingConnection connection_;
+  Transaction txn_;
+};
+
+// Runs `interfere` while `action` is paused before each of its accesses in turn, and then `check`.
+// The seeds vary the order in which the parts of a batch run.
+void explore_pauses(const std::function<void(Client&)>& action,
+                    const std::function<void(Client&)>& interfere,
+                    const std::function<void(Client&)>& check) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    bool was_paused = true;
+    for (uint64_t access_index = 0; std::exchange(was_paused, false); ++access_index) {
+      SCOPED_TRACE(fmt::format("seed {}, access {}", seed, access_index));
+      Cluster cluster({.simulator = {.seed = seed, .is_remote = true},
+                       .format = {.max_hosts = 2,
+                                  .partition_count = 2,
+                                  .workers_per_host = 1,
+                                  .hazard_slots_per_host = 16,
+                                  .removal_log_capacity = 2,
+                                  .bucket_count = 4,
+                                  .record_count = 32,
+                                  .word_line_count = 32,
+                                  .listing_page_count = 32,
+                                  .data_block_count = 32}});
+      cluster.get_simulator().set_store_observer({});
+      Client victim(cluster, 0);
+      Client survivor(cluster, 1);
+      victim.process.call_before_access(access_index, [&] {
+        was_paused = true;
+        victim.process.pause();
+      });
+      victim.process.spawn_fiber([&] {
+        action(victim);
+        victim.process.call_before_access(0, nullptr);
+      });
+      cluster.run_fibers();
+      survivor.process.spawn_fiber([&] { interfere(survivor); });
+      cluster.run_fibers();
+      victim.process.resume();
+      cluster.run_fibers();
+      check(survivor);
+      EXPECT_EQ(cluster.get_failure(), std::nullopt);
+      cluster.get_simulator().shut_down();
+    }
+  }
+}
+
+// The parameter is false for an ordered commit.
+using PartitionTransactionTest = testing::TestWithParam<bool>;
+
+TEST_P(PartitionTransactionTest, CommitIsAtomicBesideChangeOfEitherWord) {
+  for (const uint32_t partition : {0, 1}) {
+    std::array<uint64_t, 2> expected{1, 1};
+    ++expected[partition];
+    explore_pauses(
+        [](Client& client) {
+          client.increment_words({0, 1}, GetParam());
+        },
+        [&](Client& client) {
+          client.increment_words({partition});
+          const auto values = client.load_words();
+          EXPECT_EQ(values[partition], values[1 - partition] + 1);
+        },
+        [&](Client& client) { EXPECT_EQ(client.load_words(), expected); });
+  }
+}
+
+TEST_P(PartitionTransactionTest, ReaderSeesBothWordsAtOneInstant) {
+  const auto expect_equal_words = [](Client& client) {
+    const auto values = client.load_words();
+    EXPECT_EQ(values[0], values[1]);
+  };
+  explore_pauses(
+      expect_equal_words,
+      [](Client& client) {
+        client.increment_words({0, 1}, GetParam());
+      },
+      expect_equal_words);
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, PartitionTransactionTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Voting" : "Ordered"; });
+
+}  // namespace
+}  // namespace poolfs::simulation
