@@ -82,8 +82,7 @@ void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
               "--partitions", store_partition_count,
               "Divide everything into N partitions; --size is their total. With `serve "
               "--machines`, `auto` selects twice the machines, up to 64")
-          ->type_name("N")
-          ->group("");
+          ->type_name("N");
   command
       .add_flag("--random-placement", options.places_inodes_at_random,
                 "For tests: place each inode in a random partition")
