@@ -56,3 +56,22 @@ same oldest entries, and the loser took the tree for one without entries, so it 
 | The same, but it may claim a sixteenth, or 64 entries of its backlog (chosen) | 21,480, 20,292 | 72, 49 |
 
 So such a flood is still about 13% slower than before, and `status` can omit 64 entries for each host.
+
+## A flood on replicated and partitioned pools
+
+One host sent 8 MB objects from 8 clients into a full tree of a 2 GiB pool, at 0.3 to 0.9 GB/s. Another sent 100 PUTs of 20 kB a second. Three servers with two threads each ran on the same 32 cores, at a load of 170 to 195.
+Three phases of 5 s with the flood alternated with three without. The values are the p99 of the small PUTs, in ms.
+
+| Set-up | Without the flood | With it | Ratio |
+|---|---|---|---|
+| 19255a7, replicated, at a load of 30 to 55 | 3.0, 12.0, 8.8 | 1,291, 1,078, 316 | 36 to 430 |
+| Replicated | 5.5, 5.4, 5.9 | 22.2, 15.4, 15.7 | 2.7 to 4.0 |
+| Replicated, with 3 partitions | 4.5, 4.8, 4.3 | 27.1, 20.9, 19.9 | 4.4 to 6.0 |
+| Replicated, with a budget of 10% of the pool | 4.3, 4.6, 5.7 | 16.4, 17.2, 19.6 | 3.4 to 3.8 |
+| The flood goes to another pool on the same machine | 10.6, 5.9, 6.9 | 10.5, 8.0, 9.0 | 1.0 to 1.4 |
+
+The target was a ratio of 2, and it is missed. A full pool adds nothing any more, since a small budget gives the same ratio. The machine's load explains little, as the last row shows.
+So the remaining 10 to 20 ms arise in the servers that both hosts share. Small batches probably wait behind those of 1 MiB, in a server's threads and in its one log, but that was not profiled.
+
+`tests/regressions/servers/flood_throttles_other_hosts.py` tests the throttle on such a pool. Its first criterion, a median of 0.5 s, did not fail on 19255a7, whose medians were 5 to 267 ms in pools of up to 1 GiB.
+It now compares the p90 of PUTs with that of GETs, which are never throttled: 463 and 533 ms against 5 and 6 ms on 19255a7, and 12 and 18 ms against 4 and 5 ms now.
