@@ -24,7 +24,7 @@ The head is therefore copied line by line before it is parsed. That copy is need
 
 | Option | Verdict |
 |---|---|
-| A thread for each connection | Not built. Each request has a context switch, and each idle client a thread |
+| A thread for each connection | Not built. Each request has a context switch, and each idle client a thread. [Busy connections got one later](bug-shared-epoll-instance-limits-throughput.md) |
 | An epoll instance for each core, and workers for requests that block | Not built. The library cannot say in advance that a call will block, and a blocked thread would hold the rest of its batch of events |
 | Blocking calls announce themselves | Not built. Each wait in the library, in the user database and in a page fault would need a hook, and a forgotten one stalls everybody |
 | One epoll instance, one event for each `epoll_wait`, and a watchdog | Chosen |

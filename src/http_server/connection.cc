@@ -1,5 +1,8 @@
 #include "http_server/connection.h"
 
+#include <poll.h>
+#include <sys/epoll.h>
+
 #include <cstring>
 
 namespace poolfs::http {
@@ -15,7 +18,9 @@ std::span<const char> convert_bytes(std::span<const std::byte> bytes) {
 }  // namespace
 
 Result<void> Connection::handle_events(uint32_t events) {
-  wait_start_time_.store(Clock::time_point::max(), std::memory_order_relaxed);
+  const Clock::duration wait_duration =
+      Clock::now() - wait_start_time_.exchange(Clock::time_point::max(), std::memory_order_relaxed);
+  short_wait_count_ = wait_duration < kBusyInterval ? short_wait_count_ + 1 : 0;
   client_.stream.record_events(events);
   while (TRY(run_step())) {
   }
@@ -25,6 +30,16 @@ Result<void> Connection::handle_events(uint32_t events) {
   }
   wait_start_time_.store(Clock::now(), std::memory_order_relaxed);
   return {};
+}
+
+uint32_t Connection::wait_for_events() {
+  static_assert(POLLIN == EPOLLIN && POLLRDHUP == EPOLLRDHUP && POLLHUP == EPOLLHUP &&
+                POLLERR == EPOLLERR);
+  pollfd request{get_socket(), POLLIN | POLLRDHUP, 0};
+  if (client_.stream.is_output_blocked()) request.events = POLLOUT;
+  if (poll(&request, 1, kBusyInterval.count()) > 0) return request.revents;
+  short_wait_count_ = 0;
+  return 0;
 }
 
 bool Connection::has_timed_out(Clock::time_point now, Clock::duration idle_timeout) const {

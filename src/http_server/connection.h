@@ -7,8 +7,8 @@
 
 namespace poolfs::http {
 
-// The HTTP/1.1 protocol on one socket. It never waits for the client. One thread at a time calls
-// handle_events(), and any thread may call the const methods.
+// The HTTP/1.1 protocol on one socket. One thread at a time calls handle_events(), which never
+// waits for the client. Any thread may call the const methods.
 class Connection {
  public:
   using Clock = std::chrono::steady_clock;
@@ -25,6 +25,11 @@ class Connection {
 
   // Proceeds until the socket would block. Fails once the connection has ended.
   Result<void> handle_events(uint32_t events);
+  // True if each of the last kBusyWaitCount waits for the client took less than kBusyInterval.
+  // Only the caller of handle_events() may call these two.
+  bool is_busy() const { return short_wait_count_ >= kBusyWaitCount; }
+  // Returns the argument for handle_events(), or 0 after kBusyInterval or a signal.
+  uint32_t wait_for_events();
 
   int get_socket() const { return client_.stream.get_socket(); }
   Phase get_phase() const { return phase_.load(std::memory_order_relaxed); }
@@ -34,6 +39,10 @@ class Connection {
 
  private:
   enum class State : uint8_t { kHead, kBody, kResponse, kDraining };
+
+  static constexpr std::chrono::milliseconds kBusyInterval{100};
+  // A connection for a single request has fewer waits.
+  static constexpr uint64_t kBusyWaitCount = 8;
 
   // Each of these returns false if the socket would block.
   Result<bool> run_step();
@@ -56,6 +65,7 @@ class Connection {
   std::atomic<Clock::time_point> wait_start_time_ = Clock::now();
   std::atomic<Clock::time_point> drain_deadline_ = Clock::time_point::max();
 
+  uint64_t short_wait_count_ = 0;
   State state_ = State::kHead;
   Client client_;
   RequestParser parser_;

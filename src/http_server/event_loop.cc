@@ -17,6 +17,13 @@ Result<void> EventLoop::control_descriptor(int operation, int descriptor, uint32
   return make_system_error("epoll_ctl");
 }
 
+void EventLoop::run_dedicated_task(const std::function<void()>& task) {
+  if (options_.concurrency == 1 || (polling_count_ == 0 && !add_thread())) return;
+  --thread_count_;
+  task();
+  ++thread_count_;
+}
+
 Result<void> EventLoop::add_thread() {
   ++thread_count_;
   ++polling_count_;

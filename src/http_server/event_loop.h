@@ -15,6 +15,7 @@ namespace poolfs::http {
 // 2. The last polling thread that takes an event starts another, up to `concurrency` threads.
 // 3. Beyond that it starts the watchdog, which adds threads after kStallInterval without a poll.
 // 4. An idle loop has one thread.
+// 5. A thread in run_dedicated_task() does not count, and at least one other thread exists.
 class EventLoop {
  public:
   using Clock = std::chrono::steady_clock;
@@ -32,6 +33,9 @@ class EventLoop {
   void stop_threads() { threads_.stop_threads(); }
   // See epoll_ctl(2). The handler gets `source`.
   Result<void> control_descriptor(int operation, int descriptor, uint32_t events, void* source);
+  // A handler may call this to keep its thread for any time. Does not run `task` if the loop would
+  // be left without a thread, or if `concurrency` is 1.
+  void run_dedicated_task(const std::function<void()>& task);
 
  private:
   static constexpr std::chrono::milliseconds kStallInterval{2};

@@ -9,7 +9,7 @@ namespace poolfs::http {
 namespace {
 
 constexpr uint32_t kListenerEvents = EPOLLIN | EPOLLONESHOT;
-// A connection is registered once, and takes no further call of epoll_ctl().
+// A request takes no call of epoll_ctl().
 constexpr uint32_t kConnectionEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
 constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
 
@@ -90,8 +90,22 @@ void SocketServer::run_connection(Slot& slot) {
   do {
     if (!try_handle_events(*slot.connection, slot.events.exchange(Slot::kOwnedFlag)))
       return connections_.remove_connection(slot);
+    bool is_open = true;
+    if (slot.connection->is_busy())
+      loop_.run_dedicated_task([&] { is_open = run_busy_connection(slot); });
+    if (!is_open) return connections_.remove_connection(slot);
     expected_events = Slot::kOwnedFlag;
   } while (!slot.events.compare_exchange_strong(expected_events, 0));
+}
+
+bool SocketServer::run_busy_connection(Slot& slot) {
+  Connection& connection = *slot.connection;
+  if (!loop_.control_descriptor(EPOLL_CTL_DEL, connection.get_socket(), 0, nullptr)) return false;
+  while (const uint32_t events = connection.wait_for_events()) {
+    if (!try_handle_events(connection, events)) return false;
+  }
+  return loop_.control_descriptor(EPOLL_CTL_ADD, connection.get_socket(), kConnectionEvents, &slot)
+      .has_value();
 }
 
 }  // namespace poolfs::http

@@ -5,8 +5,8 @@
 
 namespace poolfs::http {
 
-// Serves HTTP on a listening socket. A request takes a thread only while its handler runs.
-// Thread-safe.
+// Serves HTTP on a listening socket. A busy connection has a thread of its own, and any other takes
+// one only while its handler runs. Thread-safe.
 class SocketServer {
  public:
   struct Options {
@@ -41,6 +41,9 @@ class SocketServer {
   Slot* accept_connection();
   // The caller owns `slot`.
   void run_connection(Slot& slot);
+  // Serves `slot` outside the epoll instance until it pauses, so that its client always wakes the
+  // same thread, and takes no shared lock for that. Returns false if the connection has ended.
+  bool run_busy_connection(Slot& slot);
 
   const Options options_;
   std::atomic<bool> is_accepting_ = true;

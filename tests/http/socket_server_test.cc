@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <latch>
+#include <set>
 
 #include "common/net/socket_address.h"
 #include "fuzz/request_fuzzer.h"
@@ -32,6 +33,8 @@ class EchoHandler : public http::RequestHandler {
 
 class SocketServerTest : public testing::Test {
  protected:
+  explicit SocketServerTest(size_t concurrency = 1) : concurrency_(concurrency) {}
+
   void SetUp() override {
     SocketAddress address = REQUIRE(resolve_address("127.0.0.1:0")).front();
     REQUIRE(server_.start_accepting(REQUIRE(open_listener(address))));
@@ -43,13 +46,16 @@ class SocketServerTest : public testing::Test {
         run_shell_checked(R"(grep -sx echo-server /proc/$PPID/task/*/comm | wc -l || true)", {}));
   }
 
+  const size_t concurrency_;
+  std::atomic<pid_t> last_thread_id_ = 0;
   std::atomic<uint64_t> connection_count_ = 0;
   std::atomic<size_t> blocked_count_ = 0;
   std::latch unblock_{1};
   std::string url_;
-  http::SocketServer server_{{"echo-server", /*concurrency=*/1, /*max_connection_count=*/256,
+  http::SocketServer server_{{"echo-server", concurrency_, /*max_connection_count=*/256,
                               std::chrono::minutes(5), connection_count_,
                               [this](const http::RequestHead& head, http::Client&) {
+                                last_thread_id_ = gettid();
                                 if (head.target == "/block") {
                                   ++blocked_count_;
                                   unblock_.wait();
@@ -69,6 +75,33 @@ TEST_F(SocketServerTest, BlockedHandlersStallNoOtherRequestAndLeaveOneThread) {
   for (HttpClient& client : clients) client.send_headers("PUT /", "Content-Length: 1\r\n");
   EXPECT_TRUE(wait_until([&] { return count_threads() == 1; }));
   EXPECT_EQ(server_.count_active_requests(), clients.size());
+}
+
+class ConcurrentSocketServerTest : public SocketServerTest {
+ protected:
+  ConcurrentSocketServerTest() : SocketServerTest(/*concurrency=*/2) {}
+};
+
+TEST_F(ConcurrentSocketServerTest, EachBusyConnectionHasItsOwnThreadUntilItPauses) {
+  std::vector<HttpClient> clients;
+  while (clients.size() < 8) clients.emplace_back(url_);
+  ASSERT_TRUE(wait_until([&] {
+    std::set<pid_t> thread_ids;
+    for (int round = 0; round < 20; ++round) {
+      thread_ids.clear();
+      for (HttpClient& client : clients) {
+        EXPECT_EQ(client.execute_request("PUT /", "content").body, "content");
+        thread_ids.insert(last_thread_id_);
+      }
+    }
+    return thread_ids.size() == clients.size();
+  }));
+  // This response exceeds the socket's buffer.
+  const std::string content(size_t{16} << 20, 'a');
+  EXPECT_TRUE(clients.back().execute_request("PUT /", content).body == content);
+  EXPECT_TRUE(wait_until([&] { return count_threads() == 1; }));
+  for (HttpClient& client : clients)
+    EXPECT_EQ(client.execute_request("PUT /", "content").body, "content");
 }
 
 TEST_F(SocketServerTest, PipelinedRequestsDoNotDependOnPackets) {

@@ -135,6 +135,7 @@ void Stream::record_events(uint32_t events) {
 }
 
 Result<size_t> Stream::receive_from_socket(std::span<char> buffer) {
+  is_output_blocked_ = false;
   if (has_events_ && !may_have_input_ && !has_hangup_) return 0;
   const ssize_t size = TEMP_FAILURE_RETRY(recv(socket_.get(), buffer.data(), buffer.size(), 0));
   if (size == 0) return make_error(ECONNRESET, "the peer closed the connection");
@@ -148,7 +149,9 @@ Result<size_t> Stream::send_to_socket(std::span<const char> first, std::span<con
   msghdr message{};
   message.msg_iov = parts.data();
   message.msg_iovlen = parts.size();
-  return convert_result(TEMP_FAILURE_RETRY(sendmsg(socket_.get(), &message, MSG_NOSIGNAL)));
+  const ssize_t size = TEMP_FAILURE_RETRY(sendmsg(socket_.get(), &message, MSG_NOSIGNAL));
+  is_output_blocked_ = size < 0;
+  return convert_result(size);
 }
 
 void Stream::end_output() {

@@ -31,6 +31,9 @@ class Stream {
   // `events` are edge-triggered ones of epoll. After the first call, input is read only after its
   // event.
   void record_events(uint32_t events);
+  // After a call has returned 0, tells whether the socket must become writable or readable. With
+  // TLS, each kind of call can need either.
+  bool is_output_blocked() const { return is_output_blocked_; }
   // Fails with ECONNRESET at the end of the input.
   Result<size_t> receive_bytes(std::span<char> buffer);
   // After a result of 0, the next call must have the same bytes.
@@ -51,6 +54,7 @@ class Stream {
   bool has_events_ = false;
   // The end of the input has no event of its own if it arrives together with data.
   bool has_hangup_ = false;
+  bool is_output_blocked_ = false;
 };
 
 }  // namespace poolfs::http
