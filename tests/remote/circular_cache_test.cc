@@ -21,10 +21,7 @@ TEST(CircularCacheTest, ReturnsOnlyTheLatestValueOfAKey) {
   for (int step = 0; step < 200'000; ++step) {
     const uint64_t key = random() % 100;
     const uint64_t choice = random() % 10;
-    if (choice == 0) {
-      log.erase_key(get_key_bytes(key));
-      expected_values.erase(key);
-    } else if (choice < 5) {
+    if (choice < 5) {
       std::vector<std::byte>& value = expected_values[key];
       value.resize(random() % 8 * 13);
       std::ranges::generate(value, [&] { return static_cast<std::byte>(random()); });

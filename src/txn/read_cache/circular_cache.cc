@@ -41,7 +41,7 @@ std::span<std::byte> CircularCache::allocate_value(std::span<const std::byte> ke
   Entry* entry = find_entry(key, hash);
   if (entry == nullptr) {
     auto& set = select_set(sets_, hash);
-    // The first entry that has been overwritten or erased, or else the least recently used.
+    // The first entry that is empty or has been overwritten, or else the least recently used.
     entry = move_to_front(
         set, *std::find_if(set.begin(), set.end() - 1,
                            [this](const Entry& other) { return get_age(other) > log_size_; }));
@@ -54,10 +54,6 @@ std::span<std::byte> CircularCache::allocate_value(std::span<const std::byte> ke
   assign_position(*entry);
   copy_bytes(key, {get_key(*entry), key.size()});
   return get_value(*entry);
-}
-
-void CircularCache::erase_key(std::span<const std::byte> key) {
-  if (Entry* entry = find_entry(key, hash_bytes(key))) *entry = {};
 }
 
 CircularCache::Entry* CircularCache::find_entry(std::span<const std::byte> key, uint64_t hash) {

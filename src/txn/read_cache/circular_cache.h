@@ -25,7 +25,6 @@ class CircularCache {
   std::optional<std::span<const std::byte>> find_value(std::span<const std::byte> key);
   // Replaces any value of `key` by `size` bytes, which the caller must fill.
   std::span<std::byte> allocate_value(std::span<const std::byte> key, size_t size);
-  void erase_key(std::span<const std::byte> key);
 
  private:
   static constexpr size_t kWayCount = 4;

@@ -12,6 +12,7 @@
 
 #include "format/words.h"
 #include "txn/read_cache/circular_cache.h"
+#include "txn/read_cache/word_cache.h"
 
 namespace poolfs {
 
@@ -74,14 +75,8 @@ class CacheMap {
     }
   }
 
-  void erase(const Key& key) {
-    Shard& shard = get_shard(key);
-    const std::scoped_lock lock(shard.mutex);
-    shard.log.erase_key(get_key_bytes(key));
-  }
-
  private:
-  // Every word of every transaction takes a lock, so threads would convoy on a single one.
+  // Every record of every lookup takes a lock, so threads would convoy on a single one.
   static constexpr size_t kMaxShardCount = 64;
   static constexpr size_t kMinEntriesPerShard = 1024;
 
@@ -117,15 +112,15 @@ class CacheMap {
 
 // Only a remote host keeps these: a mapped host reads the pool as fast as its own memory.
 struct MetadataCache {
-  // `word_count` is a power of two, and at least 1,024. The cache takes 136 bytes for each.
+  // `word_count` is a power of two, and at least 1,024. The cache takes 128 bytes for each.
   explicit MetadataCache(size_t word_count)
-      : words(word_count, 32), copies(word_count / 4, 256), absences(word_count / 4, 64) {}
+      : words(word_count / 2), copies(word_count / 4, 256), absences(word_count / 4, 64) {}
 
   void update_word(PoolOffset address, const Word& word) {
     is_clean(word) ? words.insert(address, word) : words.erase(address);
   }
 
-  CacheMap<PoolOffset, Word> words;
+  WordCache words;
   CacheMap<PoolOffset, CachedCopy> copies;
   CacheMap<std::string, CachedAbsence> absences;
 };
