@@ -214,6 +214,37 @@ TEST_F(RoundTripTest, CreateAndRenameWithoutALookup) {
       [&](auto& name) { REQUIRE(host_->rename({}, parent_, name + ".tmp", parent_, name)); }, 0.25);
 }
 
+TEST_F(RoundTripTest, RepeatedReadFetchesNoContentUntilTheEntryChanges) {
+  REQUIRE(host_->create_cache_tree({}, parent_, {.is_independent = true}));
+  std::string content;
+  const auto publish_entry = [&](uint64_t seed) {
+    content = generate_content(seed, 30'000);
+    REQUIRE(other_host_.write_file("d/tmp", content));
+    REQUIRE(other_host_.rename("d/tmp", "d/entry"));
+  };
+  std::string buffer(30'000, '\0');
+  const auto read_entry = [&] {
+    return host_->read_file({}, "d/entry", std::as_writable_bytes(std::span(buffer)));
+  };
+  const auto count_read_operations = [&] {
+    const uint64_t initial_count = server_->get_statistics().operation_count;
+    REQUIRE(read_entry());
+    EXPECT_TRUE(buffer == content);
+    return server_->get_statistics().operation_count - initial_count;
+  };
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    publish_entry(seed);
+    count_read_operations();
+    // A read can also commit the use, which the minimum and the wait exclude.
+    const uint64_t lookup_count =
+        std::min({count_read_operations(), count_read_operations(), count_read_operations()});
+    EXPECT_TRUE(wait_until([&] { return 2 * count_read_operations() < lookup_count; }));
+  }
+  REQUIRE(other_host_.unlink("d/entry"));
+  EXPECT_ERRNO(read_entry(), ENOENT);
+  EXPECT_EQ(count_round_trips([&] { EXPECT_ERRNO(read_entry(), ENOENT); }), 1);
+}
+
 TEST_F(RoundTripTest, WholePaths) {
   REQUIRE(host_->create_cache_tree({}, parent_, {.is_independent = true}));
   for (const char* path : {"d/a", "d/a/b", "d/a/b/c"}) REQUIRE(host_.make_directory(path));

@@ -1,6 +1,7 @@
 // The operations that look up a whole path in one transaction.
 #include "common/text.h"
 #include "fs/data/file_data.h"
+#include "fs/data/repeated_read.h"
 #include "fs/directory/names.h"
 #include "fs/directory/placement.h"
 #include "fs/inode/last_use.h"
@@ -238,10 +239,14 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
   std::unique_ptr<OpenFile> file;
   bool should_open = false;  // A failed attempt may have created `file` for another inode.
   bool is_use_pending = false;
+  const RepeatedRead repeated_read(*volume_, path);
+  bool needs_blocks = !buffer.empty() && !repeated_read.expects_cached_content();
   const auto read_content = [&](Context& context) -> Result<FileContent> {
+    // A second attempt means that the expectation may have been wrong.
+    const bool should_fetch_blocks = std::exchange(needs_blocks, !buffer.empty());
     const Inode inode = TRY(find_regular_file(
         context, path, requires_cache_tree,
-        buffer.empty() ? DependentReadScope::kMetadata : DependentReadScope::kContent));
+        should_fetch_blocks ? DependentReadScope::kContent : DependentReadScope::kMetadata));
     TRY(check_permission(caller, inode, R_OK));
     should_open = opened_file != nullptr && (inode.record.size > buffer.size() ||
                                              inode.record.has_flag(kHasExtendedAttributes));
@@ -261,7 +266,9 @@ Result<FileContent> FileSystem::read_file(const Caller& caller, std::string_view
     if (buffer.empty()) context.effects.cache_event.size = 0;
     return FileContent{TRY(make_lookup_attributes(context, inode, times)), read_size};
   };
-  const FileContent content = TRY(volume_->run(caller, Access::kRead, read_content));
+  Result<FileContent> result = volume_->run(caller, Access::kRead, read_content);
+  repeated_read.record_result(result ? std::optional(result->attributes.inode) : std::nullopt);
+  const FileContent content = TRY(std::move(result));
   if (should_open) {
     *opened_file = File(std::move(file));
   } else if (is_use_pending) {

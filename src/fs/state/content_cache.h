@@ -35,6 +35,8 @@ class ContentCache {
     return count;
   }
 
+  bool has_content(InodeNumber inode) { return read_content(inode, 0, {}).has_value(); }
+
   void insert_content(InodeNumber inode, std::span<const std::byte> content) {
     Shard& shard = get_shard(inode);
     const std::scoped_lock lock(shard.mutex);

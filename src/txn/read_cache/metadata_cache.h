@@ -34,6 +34,14 @@ struct CachedAbsence {
   uint32_t position = 0;
 };
 
+// The latest `read_count` reads of a path have found `inode`.
+struct CachedPathBinding {
+  InodeNumber inode{};
+  uint64_t read_count = 0;
+
+  bool operator==(const CachedPathBinding&) const = default;
+};
+
 // A thread-safe CircularCache of typed keys and values. Each is trivially copyable, except that a
 // key may be a string, and a value a CachedCopy.
 template <typename Key, typename Value>
@@ -112,9 +120,12 @@ class CacheMap {
 
 // Only a remote host keeps these: a mapped host reads the pool as fast as its own memory.
 struct MetadataCache {
-  // `word_count` is a power of two, and at least 1,024. The cache takes 128 bytes for each.
+  // `word_count` is a power of two, and at least 1,024. The cache takes 140 bytes for each.
   explicit MetadataCache(size_t word_count)
-      : words(word_count / 2), copies(word_count / 4, 256), absences(word_count / 4, 64) {}
+      : words(word_count / 2),
+        copies(word_count / 4, 256),
+        absences(word_count / 4, 64),
+        path_bindings(word_count / 4, 32) {}
 
   void update_word(PoolOffset address, const Word& word) {
     is_clean(word) ? words.insert(address, word) : words.erase(address);
@@ -123,6 +134,7 @@ struct MetadataCache {
   WordCache words;
   CacheMap<PoolOffset, CachedCopy> copies;
   CacheMap<std::string, CachedAbsence> absences;
+  CacheMap<uint64_t, CachedPathBinding> path_bindings;  // By the hash of the path.
 };
 
 // The slots in which recently used keys were found, by hash. Copies share their entries.
