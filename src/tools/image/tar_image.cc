@@ -3,6 +3,7 @@
 #include <archive.h>
 #include <archive_entry.h>
 
+#include "common/os/access_acl.h"
 #include "common/timestamp.h"
 #include "image/archive_tree.h"
 #include "tools/image/gzip_reader.h"
@@ -58,12 +59,38 @@ Result<void> read_content(archive* reader, std::span<std::byte> output) {
   return {};
 }
 
+// An image has no ACLs, so the group gets the intersection of its entry and the mask.
+uint32_t decode_mode(archive_entry* header) {
+  uint32_t mode = archive_entry_mode(header) & (S_IFMT | ALLPERMS);
+  // After `tar --acls`, libarchive has replaced the group bits with the group's entry.
+  archive_entry_acl_reset(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS);
+  int type = 0;
+  int permissions = 0;
+  int tag = 0;
+  int id = 0;
+  const char* name = nullptr;
+  while (archive_entry_acl_next(header, ARCHIVE_ENTRY_ACL_TYPE_ACCESS, &type, &permissions, &tag,
+                                &id, &name) == ARCHIVE_OK) {
+    if (tag == ARCHIVE_ENTRY_ACL_MASK)
+      mode &= ~uint32_t{S_IRWXG} | static_cast<uint32_t>(permissions) << 3;
+  }
+  // After `tar --xattrs`, they are still the mask.
+  archive_entry_xattr_reset(header);
+  const void* value = nullptr;
+  size_t size = 0;
+  while (archive_entry_xattr_next(header, &name, &value, &size) == ARCHIVE_OK) {
+    if (view_text(name) == kAccessAclName)
+      mode = apply_group_entry(mode, {static_cast<const char*>(value), size});
+  }
+  return mode;
+}
+
 Result<ImageInodeRecord> decode_attributes(archive_entry* header) {
   const int64_t uid = archive_entry_uid(header);
   const int64_t gid = archive_entry_gid(header);
   if (std::min(uid, gid) < 0 || std::max(uid, gid) >= UINT32_MAX)
     return make_error(EOVERFLOW, "user {} or group {} is out of range", uid, gid);
-  const uint32_t mode = archive_entry_mode(header) & (S_IFMT | ALLPERMS);
+  const uint32_t mode = decode_mode(header);
   return ImageInodeRecord{
       .mode = mode,
       .uid = static_cast<uint32_t>(uid),
