@@ -26,6 +26,16 @@ class UnnamedFileReader final : public PoolReader {
   const Caller& caller_;
 };
 
+// An unnamed file inherits the cache tree of its directory, but no budget counts an image.
+Result<void> detach_from_cache_tree(Volume& volume, const Caller& caller, const File& file) {
+  if (file.get_initial_attributes().cache_tree == 0) return {};
+  return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+    Inode inode = TRY(load_inode(context, file.get_initial_attributes().inode));
+    inode.record.cache_tree = 0;
+    return store_inode(context, inode);
+  });
+}
+
 // Returns the record, as far as the file determines it.
 Result<ImageRecord> write_image_file(File& file, const Caller& caller, const ImageSource& source,
                                      EvictionPacer pacer) {
@@ -48,21 +58,21 @@ Result<ImageRecord> write_image_file(File& file, const Caller& caller, const Ima
 }
 
 Result<Name> find_new_image_name(Context& context, const Inode& directory,
-                                 std::string_view entry_name) {
+                                 std::string_view entry_name, CacheTreePolicy policy) {
   const Name name = TRY(find_name(context, directory, entry_name));
   if (name.exists()) return make_error(EEXIST);
   TRY(check_may_create(context.caller, directory));
-  if (directory.record.cache_tree != 0)
+  if (directory.record.cache_tree != 0 && policy == CacheTreePolicy::kRefuse)
     return make_error(EXDEV, "an image cannot be added to a cache tree");
   if (!directory.record.has_flag(kPinned))
     return make_error(EINVAL, "the directory of an image must be pinned; run `poolfs pin` on it");
   return name;
 }
 
-Result<InodeNumber> publish_image(Context& context, ImageRecord record,
-                                  std::string_view entry_name) {
+Result<InodeNumber> publish_image(Context& context, ImageRecord record, std::string_view entry_name,
+                                  CacheTreePolicy policy) {
   Inode directory = TRY(load_directory(context, record.directory));
-  Name name = TRY(find_new_image_name(context, directory, entry_name));
+  Name name = TRY(find_new_image_name(context, directory, entry_name, policy));
   // R2: an unpin of the directory writes this word too.
   TRY(context.txn.add_to_write_set(context.layout.get_pin_word()));
   Inode file = TRY(load_inode(context, record.file));
@@ -82,15 +92,17 @@ Result<InodeNumber> publish_image(Context& context, ImageRecord record,
 }  // namespace
 
 Result<InodeNumber> add_image(FileSystem& file_system, const Caller& caller, InodeNumber directory,
-                              std::string_view name, const ImageSource& source) {
+                              std::string_view name, const ImageSource& source,
+                              CacheTreePolicy policy) {
   if (!is_superuser(caller)) return make_error(EPERM, "only user 0 can add an image");
   Volume& volume = TransferSupport::get_volume(file_system);
   // The publication checks the name again. This check spares a refused call the copy.
   TRY(volume.run(caller, Access::kRead, [&](Context& context) -> Result<void> {
-    TRY(find_new_image_name(context, TRY(load_directory(context, directory)), name));
+    TRY(find_new_image_name(context, TRY(load_directory(context, directory)), name, policy));
     return {};
   }));
   File file = TRY(file_system.create_unnamed_file(caller, directory, /*mode=*/0));
+  TRY(detach_from_cache_tree(volume, caller, file));
   const auto load_usage = [&] {
     return file_system.get_space_usage(caller).map(&SpaceUsage::data_blocks);
   };
@@ -104,7 +116,7 @@ Result<InodeNumber> add_image(FileSystem& file_system, const Caller& caller, Ino
                                  }));
   record.directory = directory;
   return volume.run(caller, Access::kWrite,
-                    [&](Context& context) { return publish_image(context, record, name); });
+                    [&](Context& context) { return publish_image(context, record, name, policy); });
 }
 
 Result<std::vector<ImageRecord>> list_images(FileSystem& file_system, const Caller& caller) {

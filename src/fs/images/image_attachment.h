@@ -29,10 +29,14 @@ struct ImageUser {
   HostState state{};
 };
 
-// `directory` must be pinned, and outside all cache trees. Only for the superuser, since an image
-// can have files of any owner. Returns the image's root.
+// A directory with images can join a cache tree later, so a restoration must accept one.
+enum class CacheTreePolicy { kRefuse, kAccept };
+
+// `directory` must be pinned. Only for the superuser, since an image can have files of any owner.
+// Returns the image's root.
 Result<InodeNumber> add_image(FileSystem& file_system, const Caller& caller, InodeNumber directory,
-                              std::string_view name, const ImageSource& source);
+                              std::string_view name, const ImageSource& source,
+                              CacheTreePolicy policy = CacheTreePolicy::kRefuse);
 // Returns the latest image first.
 Result<std::vector<ImageRecord>> list_images(FileSystem& file_system, const Caller& caller);
 // Fails with ESTALE if the image has been removed.

@@ -49,8 +49,8 @@ Result<void> import_image(FileSystem& file_system, InodeNumber directory,
     for (const ContentChunk& chunk : entry.get_chunks()) TRY(sink(chunk.offset, chunk.bytes));
     return ImageHeader{.size = entry.get_file_size()};
   };
-  const Result<InodeNumber> root =
-      add_image(file_system, {}, directory, get_entry_name(entry.path), write_chunks);
+  const Result<InodeNumber> root = add_image(file_system, {}, directory, get_entry_name(entry.path),
+                                             write_chunks, CacheTreePolicy::kAccept);
   if (root) return {};
   if (root.error().code != EEXIST) return tl::make_unexpected(root.error());
   if (TRY(has_equal_image(file_system, directory, entry))) return {};

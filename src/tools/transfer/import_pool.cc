@@ -8,6 +8,7 @@
 #include "common/thread/parallel_tasks.h"
 #include "tools/transfer/archive_stream.h"
 #include "tools/transfer/image_entry.h"
+#include "tools/transfer/image_filter.h"
 #include "tools/transfer/import_directories.h"
 #include "tools/transfer/import_file.h"
 
@@ -63,6 +64,7 @@ class Importer {
   // Reads one batch while the previous one is written.
   Result<ImportReport> import_all(ArchiveReader& reader) {
     ImportReport report;
+    ImageFilter filter = TRY(ImageFilter::create(file_system_));
     EntryBatch batch;
     std::future<Result<void>> previous_batch;
     Result<ArchiveEntry> entry = reader.read_entry();
@@ -74,7 +76,8 @@ class Importer {
       }
       ++report.entry_count;
       report.byte_count += entry->content.get_bytes().size();
-      TRY(batch.add_entry(std::move(*entry)));
+      if (auto filtered_entry = filter.filter_entry(std::move(*entry)))
+        TRY(batch.add_entry(std::move(*filtered_entry)));
     }
     if (previous_batch.valid()) TRY(previous_batch.get());
     TRY(import_batch(batch));
@@ -83,6 +86,7 @@ class Importer {
     report.oversized_count = oversized_count_;
     report.omissions = std::move(omissions_);
     std::ranges::copy(directories_.get_omissions(), std::back_inserter(report.omissions));
+    std::ranges::copy(filter.list_omissions(), std::back_inserter(report.omissions));
     report.displaced_paths = directories_.get_displaced_paths();
     return report;
   }
