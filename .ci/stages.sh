@@ -120,6 +120,8 @@ run_guest_scripts() {
   names=$(tests/regressions/run --list-for-kernel "$1")
   # This bug is fixed, and only Linux 6.12 would show it again.
   if [[ $1 == 6.12 ]]; then names+=' access/truncated_stores_reappear'; fi
+  # The mount releases an image by another mechanism before Linux 6.18.
+  if [[ $1 == 6.1 ]]; then names+=' operations/retiring_image_keeps_entries_in_use'; fi
   for name in $names; do
     SECONDS=0
     if tests/guest/run "$1" -- tests/regressions/run build/release/poolfs "$name"; then

@@ -95,8 +95,7 @@ dead hosts: until its recovery, a dead host must count too.
 | Who releases the hold? | A thread of its own, since FORGET must not block |
 | How does a mount learn of a removal? | It loads the list of images every 2 s, in one round trip, and only while it holds one |
 | When does the idle time start? | At the last close, but not before the mount has seen the retirement. The first version used only the close. A job on a long-idle host could then resolve the link from the kernel's cache, and lose the image before its first open |
-| A mount inside the image | The invalidation would detach it, so the mount tables of all namespaces are scanned first |
-| A working directory or a bind mount | No FORGET follows the invalidation. After a second without one, the daemon looks the name up on its own mount, which restores `getcwd` |
+| How does the kernel forget an image? | It drops only unused entries. The first version invalidated the image's name, which [detached mounts](bug-image-removal-detaches-mount.md) |
 | `poolfs run` and the library | They hold nothing, since they cache no name. Each of their attempts validates the image's record, unless the daemon's mount holds the image. HTTP serves no sealed tree |
 
 ## Measurements

@@ -69,7 +69,8 @@ Result<ImageHolds::Reference> ImageHolds::acquire_reference(InodeNumber inode,
   Reference reference(nullptr, [this, inode](void*) { forget_lookups(inode, 1); });
   std::unique_lock lock(mutex_);
   Hold& hold = holds_[index];
-  if (hold.use.lookup_count++ == 0) hold.use.last_time = Clock::now();
+  ++hold.use.lookup_count;
+  hold.use.is_retiring |= retired_indices_.contains(index);
   if (!state_change_.wait(lock, stop_token, [&] { return hold.state != State::kChanging; }))
     return make_error(EINTR);
   if (hold.state == State::kHeld) return reference;
@@ -93,12 +94,29 @@ void ImageHolds::add_lookup(InodeNumber inode) {
 }
 
 void ImageHolds::forget_lookups(InodeNumber inode, uint64_t lookup_count) {
-  update_use(inode, [&](Use& use) { use.lookup_count -= lookup_count; });
+  update_use(inode, [&](Use& use) {
+    use.lookup_count -= lookup_count;
+    if (use.lookup_count == 0) use.last_time.reset();
+  });
 }
 
 void ImageHolds::record_name(InodeNumber inode, const BindingKey& key) {
   if (get_number_in_image(inode) != kRootInode) return;
   update_use(inode, [&](Use& use) { use.names.insert({key.parent_id, std::string(key.name)}); });
+}
+
+void ImageHolds::record_absent_name(InodeNumber directory, const BindingKey& key) {
+  if (get_image_index(directory) == 0) return;
+  const std::scoped_lock lock(mutex_);
+  if (const auto position = holds_.find(get_image_index(directory)); position != holds_.end())
+    position->second.absent_names.insert({key.parent_id, std::string(key.name)});
+}
+
+std::set<ImageHolds::Name> ImageHolds::take_absent_names(uint32_t image_index, size_t min_count) {
+  const std::scoped_lock lock(mutex_);
+  const auto position = holds_.find(image_index);
+  if (position == holds_.end() || position->second.absent_names.size() < min_count) return {};
+  return std::exchange(position->second.absent_names, {});
 }
 
 void ImageHolds::record_use(InodeNumber inode) {
@@ -125,6 +143,7 @@ Result<void> ImageHolds::release_forgotten_images(const std::stop_token& stop_to
   for (auto position = holds_.begin(); position != holds_.end();) {
     Hold& hold = position->second;
     if (hold.use.lookup_count == 0) {
+      if (hold.use.is_retiring) retired_indices_.insert(position->first);
       TRY(change_hold(lock, hold, State::kReleased, [&]() -> Result<void> {
         TRY(release_image_holder(file_system_, {.stop_token = stop_token}, position->first,
                                  TRY(holder_)));

@@ -24,7 +24,8 @@ class ImageHolds {
   };
   struct Use {
     uint64_t lookup_count = 0;  // Of all its nodes, including the replies that are being prepared.
-    Clock::time_point last_time;
+    // Absent if the image has had no use since the kernel last forgot it.
+    std::optional<Clock::time_point> last_time{};
     bool is_retiring = false;
     std::set<Name> names{};  // Under which the kernel may have the root.
   };
@@ -38,16 +39,21 @@ class ImageHolds {
   // Releases the images if the kernel has destroyed the superblock. Otherwise their holder is lost.
   ~ImageHolds();
 
-  // These six do nothing unless `inode` belongs to an image.
+  // These do nothing unless `inode` belongs to an image.
   // Must precede add_lookup(), unless the request's own node is in the same image.
   Result<Reference> acquire_reference(InodeNumber inode, const std::stop_token& stop_token);
   void add_lookup(InodeNumber inode);
   void forget_lookups(InodeNumber inode, uint64_t lookup_count);
   void record_name(InodeNumber inode, const BindingKey& key);
+  // A negative directory entry keeps its parent in the kernel, and has no node that could be
+  // pruned.
+  void record_absent_name(InodeNumber directory, const BindingKey& key);
   void record_use(InodeNumber inode);
   // The first call counts as a use: a job may have just resolved the name from the kernel's cache.
   void record_retirement(InodeNumber inode);
 
+  // Returns and clears the absent names of an image, if there are at least `min_count`.
+  std::set<Name> take_absent_names(uint32_t image_index, size_t min_count);
   // Returns the images that have lookups, by index.
   std::map<uint32_t, Use> copy_uses();
   // Releases the others. One thread calls this.
@@ -57,6 +63,7 @@ class ImageHolds {
   enum class State { kReleased, kChanging, kHeld };
   struct Hold {
     Use use;
+    std::set<Name> absent_names{};
     // With kReleased, a call that has failed may have left the holder in the pool.
     State state = State::kReleased;
     std::optional<File> file{};  // Only the thread that has set kChanging uses it.
@@ -72,6 +79,9 @@ class ImageHolds {
   std::mutex mutex_;
   std::condition_variable_any state_change_;
   std::map<uint32_t, Hold> holds_;
+  // The images that were released during their retirement. A lookup of such an image starts no idle
+  // period, or else hosts that list its parent in turns would never all have released it.
+  std::set<uint32_t> retired_indices_;
 };
 
 }  // namespace poolfs::fuse

@@ -4,6 +4,7 @@
 #include "common/thread/interruptible_sleep.h"
 #include "frontend/fuse/images/image_holds.h"
 #include "frontend/fuse/pool_handler.h"
+#include "frontend/fuse/protocol/notification.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -12,9 +13,39 @@ using Clock = ImageHolds::Clock;
 
 constexpr std::chrono::milliseconds kReleaseInterval{250};
 constexpr std::chrono::seconds kPollInterval{2};
-// The name is restored once no FORGET has arrived for this time.
+// An attempt has failed once no FORGET has arrived for this time.
 constexpr std::chrono::seconds kForgetTimeout{1};
 constexpr std::chrono::milliseconds kForgetPollInterval{10};
+// Limits the daemon's memory, since the kernel does not report that it has dropped such a name.
+constexpr size_t kMaxAbsentNameCount = size_t{1} << 20;
+constexpr size_t kNodesPerNotification = 4096;
+
+Result<void> invalidate_names(PageInvalidator& invalidator, const std::set<ImageHolds::Name>& names,
+                              const std::stop_token& stop_token) {
+  for (const ImageHolds::Name& name : names)
+    TRY(invalidator.invalidate_name(name.parent_id, name.name, stop_token));
+  return {};
+}
+
+// The kernel keeps each entry that is in use, and its ancestors. It drops the parent of a pruned
+// entry too, if that becomes unused.
+Result<void> prune_image_nodes(int device, const ImageRecord& image) {
+  std::vector<uint64_t> node_ids;
+  for (uint64_t number = image.inode_count; number >= to_integer(kRootInode); --number) {
+    const uint64_t node_id = to_integer(image.get_inode_number(InodeNumber{number})) | kSealedBit;
+    node_ids.insert(node_ids.end(), {node_id, node_id | kWorldSearchableBit});
+    if (node_ids.size() >= kNodesPerNotification)
+      TRY(prune_nodes(device, std::exchange(node_ids, {})));
+  }
+  return prune_nodes(device, node_ids);
+}
+
+// True if the kernel has looked up a retiring image again, and nothing there has been opened.
+bool has_unused_retiring_image(ImageHolds& holds) {
+  return std::ranges::any_of(holds.copy_uses(), [](const auto& item) {
+    return item.second.is_retiring && !item.second.last_time;
+  });
+}
 
 // Returns true once the kernel has forgotten all nodes of the image.
 bool wait_for_forget(ImageHolds& holds, uint32_t image_index, const std::stop_token& stop_token) {
@@ -37,7 +68,7 @@ void PoolHandler::run_image_updates(const std::stop_token& stop_token) {
   bool has_failed = false;
   while (sleep_unless_stopped(kReleaseInterval, stop_token)) {
     Result<void> result;
-    if (Clock::now() >= poll_time) {
+    if (Clock::now() >= poll_time || has_unused_retiring_image(*image_holds_)) {
       result = drop_retiring_images(stop_token);
       poll_time = Clock::now() + kPollInterval;
       has_failed &= !result;
@@ -51,7 +82,12 @@ void PoolHandler::run_image_updates(const std::stop_token& stop_token) {
 }
 
 Result<void> PoolHandler::drop_retiring_images(const std::stop_token& stop_token) {
-  if (image_holds_->copy_uses().empty()) return {};
+  const std::map<uint32_t, ImageHolds::Use> uses = image_holds_->copy_uses();
+  if (uses.empty()) return {};
+  for (const auto& [index, use] : uses) {
+    TRY(invalidate_names(file_cache_.get_invalidator(),
+                         image_holds_->take_absent_names(index, kMaxAbsentNameCount), stop_token));
+  }
   for (const ImageRecord& image : TRY(list_images(file_system_, {.stop_token = stop_token}))) {
     if (image.state != ImageState::kAttached) TRY(drop_idle_image(image, stop_token));
   }
@@ -65,25 +101,35 @@ Result<void> PoolHandler::drop_idle_image(const ImageRecord& image,
   image_holds_->record_retirement(root);
   const ImageHolds::Use use = image_holds_->copy_uses()[index];
   const std::chrono::seconds idle_time(image.is_revoked() ? 0 : image.idle_seconds);
-  if (use.lookup_count == 0 || Clock::now() - use.last_time < idle_time) return {};
-  const auto is_in_image = [&](InodeNumber inode) { return get_image_index(inode) == index; };
-  bool is_in_use = !handles_
-                        .select_handles([&](const Handle& handle) {
-                          return is_in_image(handle.file.get_initial_attributes().inode);
-                        })
-                        .empty();
-  for (const ImageHolds::Name& name : use.names) {
-    // The invalidation would detach such a mount.
-    is_in_use = is_in_use || TRY(submount_monitor_.has_mount_in_sealed_tree(
-                                 {name.parent_id, name.name}, [&](uint64_t node_id) {
-                                   return is_in_image(nodes_.get_info(node_id).inode);
-                                 }));
-  }
+  if (use.lookup_count == 0 || (use.last_time && Clock::now() - *use.last_time < idle_time))
+    return {};
   image_holds_->record_use(root);  // The next attempt follows another idle period.
-  if (is_in_use) return {};
-  for (const ImageHolds::Name& name : use.names)
-    TRY(file_cache_.get_invalidator().invalidate_name(name.parent_id, name.name, stop_token));
-  if (wait_for_forget(*image_holds_, index, stop_token)) return {};
+  const auto is_in_image = [&](InodeNumber inode) { return get_image_index(inode) == index; };
+  const auto is_handle_in_image = [&](const Handle& handle) {
+    return is_in_image(handle.file.get_initial_attributes().inode);
+  };
+  if (!handles_.select_handles(is_handle_in_image).empty()) return {};
+  PageInvalidator& invalidator = file_cache_.get_invalidator();
+  if (mount_.get_minor_version() >= kFirstPruneMinorVersion) {
+    TRY(invalidate_names(invalidator, image_holds_->take_absent_names(index, 0), stop_token));
+    TRY(prune_image_nodes(device_, image));
+    wait_for_forget(*image_holds_, index, stop_token);
+    return {};
+  }
+  for (const ImageHolds::Name& name : use.names) {
+    const auto is_node_in_image = [&](uint64_t node_id) {
+      return is_in_image(nodes_.get_info(node_id).inode);
+    };
+    if (TRY(submount_monitor_.has_mount_in_sealed_tree({name.parent_id, name.name},
+                                                       is_node_in_image)))
+      return {};
+  }
+  // An older kernel can only drop the unused entries of the whole mount.
+  const bool has_dropped_entries = client_.drop_unused_entries_and_wait(stop_token).has_value();
+  if (stop_token.stop_requested()) return {};
+  // A daemon that is not root can only drop the name, which detaches a mount made since the scan.
+  if (!has_dropped_entries) TRY(invalidate_names(invalidator, use.names, stop_token));
+  if (wait_for_forget(*image_holds_, index, stop_token) || has_dropped_entries) return {};
   // A working directory or a bind mount keeps the dropped entry. Until a LOOKUP has restored it,
   // getcwd() fails there, and a later invalidation would not find it.
   for (const ImageHolds::Name& name : use.names)

@@ -7,6 +7,18 @@
 #include "frontend/caller/thread_status.h"
 
 namespace poolfs::fuse {
+namespace {
+
+// Each reconfiguration shrinks the superblock's entry cache. This one changes no option.
+Result<void> shrink_entry_cache(const LoopbackMount& mount) {
+  const FileDescriptor context(fspick(TRY(mount.open_root()).get(), "", FSPICK_EMPTY_PATH));
+  if (!context.is_valid() ||
+      fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0) != 0)
+    return make_system_error("cannot reconfigure the mount");
+  return {};
+}
+
+}  // namespace
 
 LoopbackClient::LoopbackClient(const KernelMount& mount, bool needs_private_mount,
                                ProbePool probe_pool)
@@ -104,14 +116,14 @@ Result<void> LoopbackClient::resolve_path(const DirectoryPath& path,
   }
 }
 
-// Each reconfiguration shrinks the superblock's entry cache. This one changes no option.
 void LoopbackClient::drop_unused_entries() {
   if (!shrinking_thread_) shrinking_thread_.emplace("fuse-shrink", -1);
-  shrinking_thread_->start_task([mount = mount_]() -> Result<void> {
-    const FileDescriptor context(fspick(TRY(mount.open_root()).get(), "", FSPICK_EMPTY_PATH));
-    fsconfig(context.get(), FSCONFIG_CMD_RECONFIGURE, nullptr, nullptr, 0);
-    return {};
-  });
+  shrinking_thread_->start_task([mount = mount_] { return shrink_entry_cache(mount); });
+}
+
+Result<void> LoopbackClient::drop_unused_entries_and_wait(const std::stop_token& stop_token) {
+  UnsharedFilesThread thread("fuse-shrink", -1);
+  return thread.run_task([mount = mount_] { return shrink_entry_cache(mount); }, stop_token);
 }
 
 }  // namespace poolfs::fuse

@@ -105,6 +105,8 @@ class LoopbackClient {
   // Has the kernel drop every unused directory entry of the mount, as it would if memory were
   // short. Does not wait, and has no effect unless the daemon runs as root. One thread calls this.
   void drop_unused_entries();
+  // Fails where drop_unused_entries() has no effect. Thread-safe.
+  Result<void> drop_unused_entries_and_wait(const std::stop_token& stop_token);
 
  private:
   struct FileState;

@@ -8,6 +8,8 @@
 
 namespace poolfs::fuse {
 
+inline constexpr uint32_t kFirstPruneMinorVersion = 45;
+
 // Has the kernel drop the unused directory entries of `node_ids`, and so send their FORGETs.
 // Fails with EINVAL before Linux 6.18.
 Result<void> prune_nodes(int device, std::span<const uint64_t> node_ids);

@@ -3,6 +3,7 @@
 
 #include "frontend/caller/call_paths.h"
 #include "frontend/caller/syscall_inspection.h"
+#include "frontend/fuse/images/image_holds.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/protocol/notification.h"
 #include "frontend/fuse/requests/reply_encoding.h"
@@ -25,6 +26,8 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
                                           const Error& error) {
   if (is_lookup_result(error)) {
     directories_.unbind_name(key);
+    if (error.code == ENOENT && mount_.get_minor_version() >= kFirstPruneMinorVersion)
+      image_holds_->record_absent_name(context.node.inode, key);
     const bool is_miss_cacheable =
         error.code == ENOENT && context.node.is_sealed &&
         (has_kernel_permissions_ || context.node.is_sealed_and_world_searchable);

@@ -1,0 +1,24 @@
+# The removal of an image detached a mount, or made `mount` fail
+
+**Who found it.** Independent testing of images. It was in no release.
+
+**How it showed.** A working directory kept a retiring image attached, while jobs mounted and unmounted a tmpfs inside it. In 4 of 5 runs, a tmpfs was detached.
+In a bind mount of a retiring image with `--idle 3s`, 23 or 24 of 80 mounts gave ENOENT.
+
+**Cause.** In each idle period, the daemon scanned the mount tables and then invalidated the image's name. The invalidation detaches every mount below the name,
+and a mount on a cached path sends no request, so nothing excluded one between the two steps. The name then stayed unhashed for a second, until the daemon had looked it up again.
+
+| Option | Outcome |
+|---|---|
+| Count bind mounts as uses | Only reasoned. It removes the ENOENT there, but not the race, and no mount table shows a working directory |
+| `FUSE_EXPIRE_ONLY` | Only reasoned. The kernel keeps the entries, so no FORGET arrives, and a relative path never passes the expired name |
+| Invalidate the names from the leaves upwards | Only reasoned. Each invalidation has the same race for a mount on that name |
+| `FUSE_NOTIFY_PRUNE` for each node of the image (chosen from Linux 6.18 on) | It calls `d_prune_aliases()`, which skips each entry that is in use. So it needs neither the scan nor the lookup |
+| A reconfiguration of the superblock (chosen for older kernels) | It drops only unused entries too, but those of the whole mount, and needs root |
+
+**Absent names.** A negative entry keeps its parent, and has no node to prune. So the daemon records the names that it has reported absent in an image, and invalidates them first.
+An image is immutable, so such a name cannot have a mount. The kernel does not report that it has dropped a negative entry, so the daemon also invalidates them once an image has 2²⁰.
+
+**What remains.** Before Linux 6.18, a daemon that is not root has neither mechanism. It still invalidates the name, with both effects.
+
+**Test.** `tests/regressions/operations/retiring_image_keeps_entries_in_use.py`, which CI also runs on Linux 6.1.
