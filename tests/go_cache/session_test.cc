@@ -34,6 +34,19 @@ std::string format_put(size_t size = 5, const char* encoded_body = kEncodedHello
          encoded_body;
 }
 
+// Accepts one connection, and answers each of its requests with the next of `responses`.
+void send_responses(const FileDescriptor& listener, const std::vector<std::string>& responses) {
+  pollfd event{.fd = listener.get(), .events = POLLIN, .revents = 0};
+  poll(&event, 1, 60'000);
+  const FileDescriptor socket(accept(listener.get(), nullptr, nullptr));
+  for (const std::string& response : responses) {
+    // Each request is sent in one segment.
+    std::array<char, 4096> request{};
+    if (recv(socket.get(), request.data(), request.size(), 0) <= 0) return;
+    send(socket.get(), response.data(), response.size(), MSG_NOSIGNAL);
+  }
+}
+
 class GoCacheTest : public HttpTest {
  protected:
   http::Url get_cache_url() const { return REQUIRE(http::Url::parse(url_ + "/cache/go")); }
@@ -164,6 +177,27 @@ TEST_F(GoCacheTest, OutageLeavesALocalCacheDespiteThePrefixForMisses) {
   EXPECT_TRUE(wait_until([&] { return send_request("GET " + object_path_).status == 200; }));
 }
 
+TEST_F(GoCacheTest, RefusedLookupIsAMissDespiteALocalCopy) {
+  run_session("writer", format_put());
+  const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path() / "writer"));
+  // The last response ends within the object.
+  for (const std::string_view response :
+       {"HTTP/1.1 401 Error\r\nContent-Length: 0\r\n\r\n",
+        "HTTP/1.1 403 Error\r\nContent-Length: 0\r\n\r\n",
+        "HTTP/1.1 400 Error\r\nContent-Length: 0\r\n\r\n",
+        "HTTP/1.1 429 Error\r\nContent-Length: 0\r\n\r\n",
+        "HTTP/1.1 503 Error\r\nRetry-After: 1\r\nContent-Length: 0\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nx"}) {
+    SocketAddress address = REQUIRE(resolve_address("127.0.0.1:0")).front();
+    const FileDescriptor listener = REQUIRE(open_listener(address));
+    url_ = "http://" + address.format_text();
+    const std::jthread server([&] { send_responses(listener, {std::string(response)}); });
+    EXPECT_FALSE(go_cache::RemoteStore(get_cache_url(), options_, *local_store).download_entry({0}))
+        << response;
+    EXPECT_TRUE(local_store->find_entry({0})) << response;
+  }
+}
+
 // The server answers the PUT with `status`, and then the GET with two interim responses and a hit.
 TEST_F(GoCacheTest, FailedPutAndInterimResponsesDoNotPreventAHit) {
   run_session("writer", format_put());
@@ -175,19 +209,11 @@ TEST_F(GoCacheTest, FailedPutAndInterimResponsesDoNotPreventAHit) {
     const FileDescriptor listener = REQUIRE(open_listener(address));
     url_ = "http://" + address.format_text();
     const std::jthread server([&] {
-      pollfd event{.fd = listener.get(), .events = POLLIN, .revents = 0};
-      poll(&event, 1, 60'000);
-      const FileDescriptor socket(accept(listener.get(), nullptr, nullptr));
-      for (const std::string& response :
-           {fmt::format("HTTP/1.1 {} Error\r\nContent-Length: 0\r\n\r\n", status),
-            fmt::format("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\n\r\n"
-                        "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}",
-                        object.size(), object)}) {
-        // Each request is sent in one segment.
-        std::array<char, 4096> request{};
-        if (recv(socket.get(), request.data(), request.size(), 0) <= 0) return;
-        send(socket.get(), response.data(), response.size(), MSG_NOSIGNAL);
-      }
+      send_responses(listener,
+                     {fmt::format("HTTP/1.1 {} Error\r\nContent-Length: 0\r\n\r\n", status),
+                      fmt::format("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\n\r\n"
+                                  "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}",
+                                  object.size(), object)});
     });
     go_cache::RemoteStore remote_store(get_cache_url(), options_, *local_store);
     const go_cache::Digest action_id{static_cast<uint8_t>(status)};

@@ -28,7 +28,7 @@ int convert_status(unsigned status, bool has_retry_after) {
   if (status == 401 || status == 403) return EACCES;
   if (status == 413 || status == 507) return ENOSPC;
   if (status / 100 == 4 && status != 408 && status != 429) return EINVAL;
-  return has_retry_after ? EBUSY : EIO;
+  return has_retry_after || status == 429 ? EBUSY : EIO;
 }
 
 }  // namespace

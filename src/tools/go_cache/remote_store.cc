@@ -42,13 +42,15 @@ void transfer_bytes(std::span<const std::byte>& source, std::span<std::byte>& de
 }  // namespace
 
 std::optional<Entry> RemoteStore::download_entry(const Digest& action_id) {
-  const Result<Entry> entry = try_download_entry(action_id);
+  bool has_object = false;
+  const Result<Entry> entry = try_download_entry(action_id, has_object);
   if (entry) return *entry;
   report_failure(entry.error());
   const int code = entry.error().code;
-  if (code != ENOENT && code != EBADMSG) return local_store_.find_entry(action_id);
+  // A refusal, such as for overload or a revoked token, does not confirm the local entry.
+  if (!has_object && (code == ENOTCONN || code == EIO)) return local_store_.find_entry(action_id);
   std::optional<Entry> refused_entry = local_store_.find_entry(action_id, EntryKind::kRefused);
-  if (!refused_entry) local_store_.remove_entry(action_id);
+  if (!refused_entry && (code == ENOENT || code == EBADMSG)) local_store_.remove_entry(action_id);
   return refused_entry;
 }
 
@@ -79,7 +81,7 @@ void RemoteStore::upload_successors(const Digest& action_id, std::span<const Dig
   upload_object(get_successors_path(action_id), {std::as_bytes(successors)});
 }
 
-Result<Entry> RemoteStore::try_download_entry(const Digest& action_id) {
+Result<Entry> RemoteStore::try_download_entry(const Digest& action_id, bool& has_object) {
   Entry entry;
   std::span<std::byte> missing_header = std::as_writable_bytes(std::span(&entry, 1));
   std::unique_ptr<LocalStore::PartialOutput> output;
@@ -96,8 +98,15 @@ Result<Entry> RemoteStore::try_download_entry(const Digest& action_id) {
     if (!output) output = TRY(local_store_.create_output());
     return output->append_bytes(part);
   };
-  const Result<void> result = send_request("GET", get_object_path(action_id), {}, receive_part);
+  Result<void> local_result;
+  const Result<void> result =
+      send_request("GET", get_object_path(action_id), {}, [&](Connection::Bytes part) {
+        has_object = true;
+        return local_result = receive_part(part);
+      });
   if (!is_cancelled()) {
+    // `result` would report a failure of the local store as an outage.
+    TRY(local_result);
     TRY(result);
     if ((!output && !is_pinned) || entry.output_size != output_size) {
       return make_error(EBADMSG, "{}/{} is not an entry of Go's cache", url_.path,

@@ -24,7 +24,7 @@ class RemoteStore {
   }
 
   // Adds the entry to the local store. An absent object may have been pruned as poisoned, so a
-  // local entry stands in only if the listener gives no answer, or has refused its upload.
+  // local entry stands in only in an outage, or if the listener has refused its upload.
   std::optional<Entry> download_entry(const Digest& action_id);
 
   // The local store must have pinned the entry's output.
@@ -37,7 +37,8 @@ class RemoteStore {
  private:
   using Connection = http::ClientConnection;
 
-  Result<Entry> try_download_entry(const Digest& action_id);
+  // Sets `has_object` once the listener has begun to send one.
+  Result<Entry> try_download_entry(const Digest& action_id, bool& has_object);
   // Returns false if the listener refuses the object.
   bool upload_object(const std::string& path, std::initializer_list<Connection::Bytes> body_parts);
   Result<void> send_request(std::string_view method, const std::string& path,
