@@ -6,6 +6,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 
+#include <csignal>
+
 #include "common/os/descriptor_limit.h"
 #include "common/thread/interruptible_sleep.h"
 
@@ -31,6 +33,8 @@ void prepare_daemon_process() {
   sigset_t signals = get_termination_signals();
   sigaddset(&signals, kRetirementSignal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // The reader of stdout, stderr or the access log may exit.
+  std::signal(SIGPIPE, SIG_IGN);
   mallopt(M_ARENA_MAX, kMaxMallocArenaCount);
   // The default limit suffices unless there are hundreds of threads.
   if (const Result<void> result = raise_descriptor_limit(); !result) {

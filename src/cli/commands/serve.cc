@@ -170,6 +170,8 @@ Result<int> run_serve(ServeArguments& arguments) {
   // Blocked before any thread starts, so that only sigwait receives them.
   const sigset_t signals = get_stop_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // The reader of stderr may exit.
+  std::signal(SIGPIPE, SIG_IGN);
   TRY(raise_descriptor_limit());  // Every host has up to a few dozen connections.
   arguments.options.path = arguments.pool_path;
   arguments.options.check_superblock = [&arguments](const Superblock& superblock) -> Result<void> {

@@ -50,11 +50,25 @@ Result<std::unique_ptr<AccessLog>> AccessLog::open(const std::filesystem::path& 
   // A daemon changes its working directory.
   if (path != "-") log->path_ = std::filesystem::absolute(path);
   TRY(log->reopen_file());
-  log->writer_ = std::jthread([&self = *log](const std::stop_token& stop_token) {
-    while (sleep_unless_stopped(kFlushInterval, stop_token)) self.flush_buffer();
-    self.flush_buffer();
-  });
+  log->writer_end_ = TRY(log->start_writer());
   return log;
+}
+
+Result<std::future<void>> AccessLog::start_writer() {
+  auto end = std::make_shared<std::promise<void>>();
+  std::future<void> result = end->get_future();
+  TRY(writer_.spawn_thread("access-log", [this, end] {
+    while (sleep_unless_stopped(kFlushInterval, close_source_.get_token())) flush_buffer();
+    flush_buffer();
+    end->set_value();
+  }));
+  return result;
+}
+
+AccessLog::~AccessLog() {
+  close_source_.request_stop();
+  if (writer_end_.valid()) writer_end_.wait_for(kCloseTimeout);
+  writer_.stop_threads();
 }
 
 void AccessLog::add_record(const AccessRecord& record) {
@@ -88,17 +102,21 @@ Result<void> AccessLog::write_text(std::string_view text) {
     const ssize_t size =
         write(path_.empty() ? STDOUT_FILENO : file_.get(), text.data(), text.size());
     if (size < 0 && errno != EINTR) return make_system_error("records were dropped");
+    if (size > 0) has_partial_line_ = text[size - 1] != '\n';
     text.remove_prefix(std::max<ssize_t>(size, 0));
+    if (!text.empty() && writer_.is_stopping())
+      return make_error(ETIMEDOUT, "records were dropped, since the reader has not taken them");
   }
   return reopen_result;
 }
 
 void AccessLog::flush_buffer() {
   std::unique_lock lock(mutex_);
-  const std::string text = std::exchange(buffer_, {});
+  std::string text = std::exchange(buffer_, {});
   const bool has_dropped_records = std::exchange(has_dropped_records_, false);
   lock.unlock();
   if (text.empty()) return;
+  if (has_partial_line_) text.insert(0, 1, '\n');
   const Result<void> result = write_text(text);
   const auto now = std::chrono::steady_clock::now();
   if ((result && !has_dropped_records) || now < next_warning_time_) return;
