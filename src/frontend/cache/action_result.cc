@@ -14,6 +14,25 @@ namespace {
 constexpr uint64_t kMaxMessageSize = uint64_t{64} << 20;
 constexpr size_t kConcurrentTreeCount = 8;
 
+// Bounds the memory of all checks in the process. A check whose messages exceed kMaxWholeFileSize
+// in total needs one of kLargeCheckCount slots, whose holders wait only for the pool.
+class MessageBudget {
+ public:
+  // Call it before messages of `size` bytes are read.
+  void add_size(uint64_t size) {
+    static std::atomic<uint64_t> waiter_count;
+    static AdmissionQueue large_checks(kLargeCheckCount, waiter_count);
+    total_size_ += std::min(size, kMaxMessageSize);
+    if (total_size_ > kMaxWholeFileSize && !slot_) slot_ = large_checks.acquire_slot();
+  }
+
+ private:
+  static constexpr size_t kLargeCheckCount = 2;
+
+  uint64_t total_size_ = 0;
+  AdmissionQueue::Slot slot_;
+};
+
 // From build/bazel/remote/execution/v2/remote_execution.proto.
 enum FieldNumber : protozero::pbf_tag_type {
   kActionResultOutputFiles = 2,
@@ -93,11 +112,13 @@ Result<std::set<Digest>> read_tree(const CacheRequest& request, const BazelCache
 
 // Adds the Directory messages `pending`, and everything below them, to `blobs`.
 Result<void> add_directories(const CacheRequest& request, const BazelCache& cache,
-                             std::set<Digest> pending, std::set<Digest>& blobs) {
+                             std::set<Digest> pending, std::set<Digest>& blobs,
+                             MessageBudget& budget) {
   std::set<Digest> visited;
   while (!pending.empty()) {
     const auto insertion = visited.insert(pending.extract(pending.begin()));
     if (!insertion.inserted) continue;
+    budget.add_size(insertion.position->size);
     const std::string message = TRY(read_blob(request, cache, *insertion.position));
     auto files = parse_digests(message, {{kDirectoryFiles, kFileNodeDigest}});
     auto children = parse_digests(message, {{kDirectoryDirectories, kDirectoryNodeDigest}});
@@ -110,7 +131,12 @@ Result<void> add_directories(const CacheRequest& request, const BazelCache& cach
 }
 
 Result<void> use_blobs(const CacheRequest& request, const BazelCache& cache, std::set<Digest> blobs,
-                       const std::vector<Digest>& trees) {
+                       const std::vector<Digest>& trees, MessageBudget& budget) {
+  size_t thread_count = request.store.is_remote() ? kConcurrentTreeCount : 1;
+  for (const Digest& tree : trees) {
+    budget.add_size(tree.size);
+    if (tree.size > kMaxMessageSize / kConcurrentTreeCount) thread_count = 1;
+  }
   std::mutex mutex;
   const auto add_tree = [&](size_t index) -> Result<void> {
     std::set<Digest> files = TRY(read_tree(request, cache, trees[index]));
@@ -119,8 +145,7 @@ Result<void> use_blobs(const CacheRequest& request, const BazelCache& cache, std
     blobs.insert(trees[index]);
     return {};
   };
-  TRY(run_parallel_tasks(trees.size(), request.store.is_remote() ? kConcurrentTreeCount : 1,
-                         add_tree));
+  TRY(run_parallel_tasks(trees.size(), thread_count, add_tree));
   std::vector<std::string> paths;
   paths.reserve(blobs.size());
   for (const Digest& blob : blobs) paths.push_back(cache.format_path(kBlobDirectory, blob.hash));
@@ -134,6 +159,8 @@ Result<void> use_blobs(const CacheRequest& request, const BazelCache& cache, std
 Result<void> use_output_blobs(const CacheRequest& request, const BazelCache& cache,
                               ObjectReader& object) {
   if (object.get_size() > kMaxMessageSize) return {};
+  MessageBudget budget;
+  budget.add_size(object.get_size());
   const std::string message = TRY(object.read_all(request.caller));
   auto blobs = parse_digests(message, {{kActionResultOutputFiles, kOutputFileDigest},
                                        {kActionResultStdoutDigest},
@@ -145,9 +172,10 @@ Result<void> use_output_blobs(const CacheRequest& request, const BazelCache& cac
       message, {{kActionResultOutputDirectories, kOutputDirectoryRootDirectoryDigest}});
   if (!trees || !directories) return {};
   // A command selects one format for all of its output directories. A Tree contains its root.
-  auto result =
-      trees->empty() ? add_directories(request, cache, *directories, *blobs) : Result<void>();
-  if (result) result = use_blobs(request, cache, std::move(*blobs), {trees->begin(), trees->end()});
+  auto result = trees->empty() ? add_directories(request, cache, *directories, *blobs, budget)
+                               : Result<void>();
+  if (result)
+    result = use_blobs(request, cache, std::move(*blobs), {trees->begin(), trees->end()}, budget);
   if (result || (result.error().code != ENOENT && result.error().code != EACCES)) return result;
   return make_error(ENOENT, "a blob of this action result is missing, unreadable or damaged");
 }

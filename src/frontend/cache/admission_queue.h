@@ -11,7 +11,8 @@
 namespace poolfs {
 
 // A semaphore that grants its slots in arrival order. Thread-safe. If any caller waits for slots,
-// the holder of a slot must wait only for the pool: never for a client, and never for another slot.
+// the holder of a slot must wait only for the pool: never for a client, and never for a slot whose
+// holders can wait for this queue.
 class AdmissionQueue {
  public:
   struct Releaser {
