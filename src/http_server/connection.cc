@@ -1,5 +1,7 @@
 #include "http_server/connection.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/epoll.h>
 
@@ -13,6 +15,16 @@ constexpr std::chrono::seconds kDrainTimeout{5};
 
 std::span<const char> convert_bytes(std::span<const std::byte> bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// A socket becomes writable only once a third of its buffer is free, so a slow download has traffic
+// without events. A stopped reader gets no data, and an unreachable one acknowledges nothing.
+bool has_delivered_data(int socket, Connection::Clock::duration interval) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         std::chrono::milliseconds(std::max(info.tcpi_last_data_sent, info.tcpi_last_ack_recv)) <
+             interval;
 }
 
 }  // namespace
@@ -43,8 +55,9 @@ uint32_t Connection::wait_for_events() {
 }
 
 bool Connection::has_timed_out(Clock::time_point now, Clock::duration idle_timeout) const {
-  return wait_start_time_.load(std::memory_order_relaxed) <= now - idle_timeout ||
-         drain_deadline_.load() <= now;
+  return drain_deadline_.load() <= now ||
+         (wait_start_time_.load(std::memory_order_relaxed) <= now - idle_timeout &&
+          !has_delivered_data(get_socket(), idle_timeout));
 }
 
 Result<bool> Connection::run_step() {
