@@ -75,6 +75,20 @@ TEST_F(TokenRotationTest, ServersAndHostsChangeTheTokenOneAtATime) {
   }
 }
 
+TEST_F(TokenRotationTest, RunningHostReloadsItsTokenFile) {
+  restart_arbiter({old_file_});
+  for (Machine* machine : {&first_, &second_})
+    restart_server(machine->server, get_arguments(*machine), {old_file_});
+  wait_for_backup(old_file_);
+  const std::string host_file = directory_.get_path() / "host";
+  write_file(host_file, read_file(old_file_));
+  const TestHost host = join_with_token(host_file);
+  ASSERT_OK(host.write_file("count", "0"));
+  restart_servers({new_file_, old_file_}, host, old_file_);
+  write_file(host_file, read_file(new_file_));
+  restart_servers({new_file_}, host, new_file_);
+}
+
 TEST_F(TokenRotationTest, ServerRefusesAThirdTokenFile) {
   EXPECT_EQ(run_poolfs({"serve", first_.path, "--token-file", old_file_, "--token-file", new_file_,
                         "--token-file", old_file_})

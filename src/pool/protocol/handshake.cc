@@ -132,13 +132,40 @@ Result<std::string> read_http_token(const std::filesystem::path& token_file) {
       token_file.string());
 }
 
+struct TokenKeySource {
+  const std::filesystem::path path;
+  std::array<uint8_t, 32> key;
+  std::mutex mutex{};  // Guards `key`.
+};
+
+TokenKey TokenKey::get_current_key() const {
+  if (!source) return *this;
+  const std::lock_guard lock(source->mutex);
+  return {source->key, {}, source};
+}
+
+std::optional<TokenKey> TokenKey::load_fallback_key() const {
+  if (second_key) return get_second_key();
+  std::error_code error;
+  if (!source || !std::filesystem::is_regular_file(source->path, error)) return std::nullopt;
+  const Result<TokenKey> key = read_token(source->path).map(derive_token_key);
+  if (!key || std::ranges::equal(*key, *this)) return std::nullopt;
+  const std::lock_guard lock(source->mutex);
+  std::ranges::copy(*key, source->key.begin());
+  return *key;
+}
+
 Result<TokenKey> load_token_key(const std::filesystem::path& token_file,
                                 const std::filesystem::path& second_token_file) {
   if (sodium_init() < 0) return make_error(EIO, "cannot initialize libsodium");
   if (token_file.empty()) return derive_token_key("");
   TokenKey key = derive_token_key(TRY(read_token(token_file)));
-  if (!second_token_file.empty())
+  if (!second_token_file.empty()) {
     key.second_key = derive_token_key(TRY(read_token(second_token_file)));
+  } else if (std::error_code error; std::filesystem::is_regular_file(token_file, error)) {
+    // A daemon changes its working directory.
+    key.source.reset(new TokenKeySource{std::filesystem::absolute(token_file, error), key});
+  }
   return key;
 }
 

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 
 #include "pool/integrity/batch_history.h"
@@ -25,12 +26,21 @@ inline uint64_t get_highest_protocol_version() {
 using Nonce = std::array<uint8_t, 32>;
 using Proof = std::array<uint8_t, 32>;
 
+struct TokenKeySource;
+
 // The hash of a token, which is the key of every proof.
 struct TokenKey : std::array<uint8_t, 32> {
   // During a rotation, a server admits this key too, and tries it on a peer that refuses the first.
   std::optional<std::array<uint8_t, 32>> second_key{};
+  // Set if the only token is from a regular file. All copies of the key share it.
+  std::shared_ptr<TokenKeySource> source{};
 
   TokenKey get_second_key() const { return {second_key.value()}; }
+  // Returns this key as of the last reload of its file.
+  TokenKey get_current_key() const;
+  // For a client whose key was refused. Returns the second key, or else that of the token file if
+  // its content has changed.
+  std::optional<TokenKey> load_fallback_key() const;
 };
 
 // Only a primary admits kBatches. Every value other than kControl means kBatches.

@@ -169,7 +169,7 @@ Result<ClientSocket> ClientSocket::connect_to(std::string_view address, millisec
   return make_error(error.code, "cannot connect to the memory server: {}", describe_error(error));
 }
 
-Result<ServerHello> ClientSocket::authenticate(const TokenKey& key,
+Result<ServerHello> ClientSocket::authenticate(const TokenKey& initial_key,
                                                const ConnectionIdentity& identity,
                                                const std::stop_token& stop_token,
                                                const HistoryPoint& latest_point) {
@@ -184,16 +184,17 @@ Result<ServerHello> ClientSocket::authenticate(const TokenKey& key,
     return make_error(EPROTO, "the peer is not a poolfs memory server: {}",
                       challenge.error().message);
   }
+  const TokenKey key = initial_key.get_current_key();
   const ClientHello client_hello = make_client_hello(key, TRY(challenge), identity, latest_point);
   ByteBuffer request;
   encode_message(FrameType::kClientHello, client_hello, request);
   const Frame reply = TRY(exchange_frames(request, kMaxHandshakeBodySize, stop_token));
-  if (!key.second_key || !is_token_refusal(reply))
-    return verify_server_hello(key, client_hello, reply);
+  const auto fallback_key = is_token_refusal(reply) ? key.load_fallback_key() : std::nullopt;
+  if (!fallback_key) return verify_server_hello(key, client_hello, reply);
   // The server closes the connection after a refusal.
   socket_ = TRY(connect_socket(address_, timeout_, stop_token));
   assembler_ = {};
-  return authenticate(key.get_second_key(), identity, stop_token, latest_point);
+  return authenticate(*fallback_key, identity, stop_token, latest_point);
 }
 
 Result<Frame> ClientSocket::exchange_frames(std::span<const std::byte> request,

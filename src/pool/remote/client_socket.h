@@ -22,8 +22,8 @@ class ClientSocket {
                                          const std::stop_token& stop_token);
 
   // Registers `identity`. On success, the connection that it replaces can execute no more.
-  // Trying the second key of `key` replaces the descriptor.
-  Result<ServerHello> authenticate(const TokenKey& key, const ConnectionIdentity& identity,
+  // Trying TokenKey::load_fallback_key() replaces the descriptor.
+  Result<ServerHello> authenticate(const TokenKey& initial_key, const ConnectionIdentity& identity,
                                    const std::stop_token& stop_token,
                                    const HistoryPoint& latest_point = {});
 
