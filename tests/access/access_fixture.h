@@ -22,6 +22,14 @@ class AccessFixture : public FileSystemFixture {
     return REQUIRE(create_token(*host_, {.name = name, .mode = mode, .trees = std::move(trees)}));
   }
 
+  static void use_all_blocks(const TestHost& host) {
+    File file = REQUIRE(host.open("filler", O_WRONLY | O_CREAT));
+    for (const size_t size : {kMaxAtomicWriteSize, size_t{kBlockSize}}) {
+      while (append_string(file, std::string(size, 'x'))) {
+      }
+    }
+  }
+
   std::string url_;
   TestHost host_;
 };

@@ -92,6 +92,28 @@ TEST_F(AuthorizerTest, FirstTokenEndsAnonymousAccessForGood) {
   EXPECT_ERRNO(check_access(""), ENOKEY);
 }
 
+TEST_F(AuthorizerTest, FullPoolRevokesEveryToken) {
+  // The revocations fill several blocks.
+  std::map<std::string, std::string> secrets;
+  for (int index = 0; index < 150; ++index) {
+    const std::string name = fmt::format("{:064}", index);
+    secrets[name] = add_token(name);
+  }
+  use_all_blocks(host_);
+  for (const auto& [name, secret] : secrets) {
+    ASSERT_OK(revoke_token(*host_, name));
+    ASSERT_OK(revoke_token(*host_, name));
+    EXPECT_ERRNO(check_access(secret), ENOKEY);
+    use_all_blocks(host_);
+  }
+}
+
+TEST_F(AuthorizerTest, FailedFirstCreationKeepsAnonymousAccess) {
+  use_all_blocks(host_);
+  ASSERT_ERRNO(create_token(*host_, {.name = "ci", .trees = {"/"}}), ENOSPC);
+  EXPECT_OK(check_access(""));
+}
+
 TEST_F(AuthorizerTest, TokenFileIsValidBesideThePoolsTokens) {
   const std::filesystem::path path = directory_.get_path() / "token";
   write_file(path, "0123456789abcdef\n");

@@ -158,9 +158,10 @@ TEST_F(AccessCommandTest, ExportKeepsTokensAndOrigins) {
   run_shell_checked(R"("$1" export "$2" | "$1" import "$3")", {get_poolfs_binary(), url_, copy});
   EXPECT_THAT(run_poolfs_checked({"origin", "--pool", copy, "cache/team/object"}),
               HasSubstr(" token:ci "));
-  const auto file_system = REQUIRE(FileSystem::join(REQUIRE(open_pool(copy))));
+  const TestHost file_system(REQUIRE(FileSystem::join(REQUIRE(open_pool(copy)))));
   EXPECT_NE(REQUIRE(load_token_table(*file_system)).find_token(compute_token_hash(secret)),
             nullptr);
+  use_all_blocks(file_system);
   EXPECT_OK(revoke_token(*file_system, "ci"));
 }
 

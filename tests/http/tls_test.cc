@@ -101,6 +101,22 @@ TEST_F(HttpTokenTest, TokenIsLimitedToItsTreesAndItsMode) {
   EXPECT_EQ(send_request("GET /cache/web/../object").status, 401);
 }
 
+TEST_F(HttpTokenTest, WebDavClientMayCheckAndCreateTheAncestorsOfItsTree) {
+  const std::string header =
+      create_header({.name = "nested", .mode = AccessMode::kWrite, .trees = {"/cache/a/b"}});
+  const auto find_properties = [&](const std::string& path) {
+    return send_request("PROPFIND " + path, "", header + "Depth: 0\r\n").status;
+  };
+  ASSERT_TRUE(wait_until([&] { return find_properties("/cache/a/b/") == 404; }));
+  EXPECT_EQ(find_properties("/cache/a/"), 404);
+  EXPECT_EQ(find_properties("/cache/"), 207);
+  EXPECT_EQ(send_request("MKCOL /cache/a/", "", header).status, 201);
+  EXPECT_EQ(find_properties("/cache/c/"), 403);
+  EXPECT_EQ(send_request("MKCOL /cache/a/c/", "", header).status, 403);
+  for (const std::string method : {"GET", "HEAD", "PUT", "DELETE"})
+    EXPECT_EQ(send_request(method + " /cache/a", "", header).status, 403) << method;
+}
+
 TEST_F(HttpTokenTest, RevocationRefusesAnUploadThatHasStarted) {
   HttpClient client(url_);
   client.send_headers("PUT /cache/web/object",

@@ -73,8 +73,15 @@ Result<int> run_creation(const TokenArguments& arguments) {
 
 Result<int> run_revocation(const TokenArguments& arguments) {
   TRY(check_token_name(arguments.name));
-  const auto file_system = TRY(join_pool(arguments, /*is_read_only=*/false));
-  TRY(revoke_token(*file_system, arguments.name));
+  const auto file_system = join_pool(arguments, /*is_read_only=*/false);
+  if (!file_system && file_system.error().code == EUSERS) {
+    return add_error_context(
+        fmt::format("{:?} stays valid; stop one gateway or mount, and repeat this command",
+                    arguments.name),
+        file_system.error());
+  }
+  if (!file_system) return tl::make_unexpected(file_system.error());
+  TRY(revoke_token(**file_system, arguments.name));
   wait_for_listeners();
   return kExitSuccess;
 }

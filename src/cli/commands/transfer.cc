@@ -1,10 +1,12 @@
 // poolfs export and poolfs import.
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
 
 #include "cli/command.h"
 #include "common/units.h"
+#include "frontend/access/token_file.h"
 #include "tools/transfer/export_pool.h"
 #include "tools/transfer/import_pool.h"
 
@@ -52,6 +54,8 @@ Result<int> run_import(const PoolArguments& arguments) {
   TRY(file_system->set_description("poolfs import"));
   const auto restorer = TRY(Restorer::join(TRY(open_pool_with_timeout(arguments))));
   const ImportReport report = TRY(import_pool(*file_system, *restorer, STDIN_FILENO));
+  if (const Result<void> result = reserve_revocation_space(*file_system); !result)
+    spdlog::warn("cannot reserve space for `token revoke`: {}", describe_error(result.error()));
   fmt::print("imported {} entries with {}\n", report.entry_count, format_size(report.byte_count));
   if (report.oversized_count != 0) {
     fmt::print("dropped {} of them: cache entries for which the pool has no room\n",

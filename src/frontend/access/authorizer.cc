@@ -64,7 +64,7 @@ Result<void> Authorizer::check_pool_token(const AccessRequest& request, const To
   decision.token_id = compute_token_id(token->name);
   if (token->is_expired(pool_time))
     return make_error(ENOKEY, "the token {:?} has expired", token->name);
-  if (request.path && !token->covers_path(*request.path)) {
+  if (request.path && !token->covers_path(*request.path, request.allows_ancestor)) {
     return make_error(EACCES, "the token {:?} is limited to {}", token->name,
                       fmt::join(token->trees, ", "));
   }

@@ -25,6 +25,8 @@ struct AccessRequest {
   // Only a token of the pool ever waits, and only if the pool has not answered for a second.
   bool may_wait = true;
   std::stop_token stop_token{};
+  // The request only checks or creates a directory, so `path` may be above the token's trees.
+  bool allows_ancestor = false;
 };
 
 struct AccessDecision {

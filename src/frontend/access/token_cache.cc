@@ -27,7 +27,7 @@ Result<std::shared_ptr<const TokenTable>> TokenCache::load_table(
   if (version == version_) return table_;
   has_seen_table_ = true;
   if (version == TokenFileVersion{})
-    spdlog::warn("refusing the pool's tokens: /{} is gone, or has another owner or mode",
+    spdlog::warn("refusing the pool's tokens: /{} is gone or empty, or has another owner or mode",
                  kTokenFileName);
   auto table = std::make_shared<const TokenTable>(TRY(load_token_table(file_system, stop_token)));
   version_ = version;

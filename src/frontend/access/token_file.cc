@@ -45,16 +45,33 @@ Result<void> create_token_file(FileSystem& file_system) {
                     kTokenFileName, kTokenFileMode);
 }
 
-// The append commits only if the file still has the size that `format_change` has seen.
-Result<void> append_change(FileSystem& file_system, const auto& format_change) {
+// Reserves the blocks for `length` further bytes, and for the revocation of each token in `table`.
+Result<void> reserve_space(File& file, uint64_t size, const TokenTable& table, uint64_t length) {
+  for (const auto& [id, token] : table.get_tokens()) {
+    if (!token.is_revoked) length += TokenTable::format_revocation_line(token.name).size();
+  }
+  // The file keeps its spare blocks, which an append to a written block needs, only while it has an
+  // unwritten block.
+  return file.allocate({}, FALLOC_FL_KEEP_SIZE, size, length + kBlockSize);
+}
+
+// The append commits only if the file still has the size that `format_change` has seen. `new_name`
+// is empty unless the change creates a token.
+Result<void> append_change(FileSystem& file_system, std::string_view new_name,
+                           const auto& format_change) {
   while (true) {
     auto [file, size, table] = TRY(read_token_file(file_system, {}, O_RDWR));
     const std::string text = TRY(format_change(table));
+    if (text.empty()) return {};
     if (text.size() > kMaxAtomicWriteSize)
       return make_error(E2BIG, "a token's trees exceed {} bytes", kMaxAtomicWriteSize);
     if (!file) {
       TRY(create_token_file(file_system));
       continue;
+    }
+    if (!new_name.empty()) {
+      TRY(reserve_space(*file, size, table,
+                        text.size() + TokenTable::format_revocation_line(new_name).size()));
     }
     const Result<size_t> result = file->append({}, std::as_bytes(std::span(text)), size);
     if (!has_error_kind(result, ErrorKind::kPreconditionFailed)) return result.map([](size_t) {});
@@ -66,7 +83,8 @@ Result<void> append_change(FileSystem& file_system, const auto& format_change) {
 Result<TokenFileVersion> load_token_file_version(FileSystem& file_system,
                                                  const std::stop_token& stop_token) {
   const auto attributes = TRY(find_token_file(file_system, {.stop_token = stop_token}));
-  if (!attributes) return TokenFileVersion{};
+  // The first creation of a token leaves an empty file if it fails.
+  if (!attributes || attributes->size == 0) return TokenFileVersion{};
   return TokenFileVersion{attributes->inode, attributes->content_version};
 }
 
@@ -85,14 +103,22 @@ Result<std::string> create_token(FileSystem& file_system, AccessToken token) {
   std::string secret = generate_token_secret();
   token.hash = compute_token_hash(secret);
   token.creation_time = file_system.get_time();
-  TRY(append_change(file_system,
+  TRY(append_change(file_system, token.name,
                     [&](const TokenTable& table) { return table.format_creation(token); }));
   return secret;
 }
 
+Result<void> reserve_revocation_space(FileSystem& file_system) {
+  auto [file, size, table] = TRY(read_token_file(file_system, {}, O_RDWR));
+  return file ? reserve_space(*file, size, table, 0) : Result<void>();
+}
+
 Result<void> revoke_token(FileSystem& file_system, std::string_view name) {
-  return append_change(file_system,
-                       [&](const TokenTable& table) { return table.format_revocation(name); });
+  return append_change(file_system, {}, [&](const TokenTable& table) -> Result<std::string> {
+    std::string text = TRY(table.format_revocation(name));
+    // A second revocation would take the space that is reserved for another.
+    return table.get_tokens().at(compute_token_id(name)).is_revoked ? "" : text;
+  });
 }
 
 }  // namespace poolfs

@@ -27,7 +27,9 @@ Result<std::string> find_token_name(FileSystem& file_system, uint32_t token_id,
 
 // Returns the secret of the new token. Ignores `token.hash` and `token.creation_time`.
 Result<std::string> create_token(FileSystem& file_system, AccessToken token);
-// Succeeds for a token that is revoked already.
+// For a table that was copied. create_token() reserves this space itself.
+Result<void> reserve_revocation_space(FileSystem& file_system);
+// Succeeds on a full pool, and for a token that is revoked already.
 Result<void> revoke_token(FileSystem& file_system, std::string_view name);
 
 }  // namespace poolfs

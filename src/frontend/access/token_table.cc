@@ -32,14 +32,15 @@ Result<AccessToken> parse_creation(std::string_view fields) {
 
 }  // namespace
 
-bool AccessToken::covers_path(std::span<const std::string> components) const {
-  return std::ranges::any_of(trees, [components](std::string_view tree) {
+bool AccessToken::covers_path(std::span<const std::string> components,
+                              bool includes_ancestors) const {
+  return std::ranges::any_of(trees, [=](std::string_view tree) {
     for (const std::string& component : components) {
       const std::string_view name = take_name(tree);
       if (name.empty()) return true;
       if (name != component) return false;
     }
-    return take_name(tree).empty();
+    return includes_ancestors || take_name(tree).empty();
   });
 }
 
@@ -115,6 +116,10 @@ Result<std::string> TokenTable::format_creation(const AccessToken& token) const 
 
 Result<std::string> TokenTable::format_revocation(std::string_view name) const {
   TRY(check_revocation(name));
+  return format_revocation_line(name);
+}
+
+std::string TokenTable::format_revocation_line(std::string_view name) {
   return fmt::format("revoke\t{}\n", name);
 }
 

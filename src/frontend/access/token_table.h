@@ -29,7 +29,8 @@ struct AccessToken {
 
   bool is_expired(Timestamp time) const { return expiry_time != 0 && time >= expiry_time; }
   // True if the path with `components` is one of `trees`, or is below one.
-  bool covers_path(std::span<const std::string> components) const;
+  // With `includes_ancestors`, also if it is above one.
+  bool covers_path(std::span<const std::string> components, bool includes_ancestors = false) const;
   bool operator==(const AccessToken&) const = default;
 };
 
@@ -41,6 +42,8 @@ class TokenTable {
   // Each returns the text to append to this table. A name can be reused after its revocation.
   Result<std::string> format_creation(const AccessToken& token) const;
   Result<std::string> format_revocation(std::string_view name) const;
+  // The result of format_revocation(), without its check.
+  static std::string format_revocation_line(std::string_view name);
 
   // The latest token of each name, by compute_token_id().
   const std::map<uint32_t, AccessToken>& get_tokens() const { return tokens_; }

@@ -30,7 +30,8 @@ AccessDecision AccessControl::authorize_request(const RequestHead& head, Method 
       parse_authorization(head.find_header("Authorization").value_or(""));
   AccessRequest request{.credential = credential,
                         .mode = is_change(method) ? AccessMode::kWrite : AccessMode::kRead,
-                        .stop_token = stop_token};
+                        .stop_token = stop_token,
+                        .allows_ancestor = method == Method::kPropfind || method == Method::kMkcol};
   if (path != nullptr) request.path = path->get_components();
   AccessDecision decision = authorizer_.authorize_request(request);
   if (decision.result && decision.is_anonymous) decision.result = check_host(head);
