@@ -47,3 +47,23 @@ handshake, and name resolution blocks anyway.
 
 On a loaded machine, with 8 hosts of 96 clients each and a pause of 3 s, the fullest server had 165 descriptors and no call failed.
 Before, it reached its limit of 400, and calls failed after the reconnect timeout.
+
+## Batches behind a full group
+
+With 128 HTTP clients, a host had only 0.6 to 0.8 of the rate of 19255a7. A group is full after about 14 lookups with content. While it waited for its permit, every further batch
+did not fit, and queued for a permit of its own. So most requests had one batch just when sharing mattered, and each took a further context switch.
+
+Now a full group that waits for a permit is closed, and the next batch starts another. More permits would also help, but the servers' descriptors bound those.
+A group that waits for the congestion window is not closed, so the window works as before.
+
+Operations/s and the host's user + kernel µs for [the mix](word-cache.md#gain), with one host, one server and the clients on four CPUs of a machine with a load average of 150:
+
+| 19255a7 | Before | After |
+|---|---|---|
+| 33,700; 59.9 + 24.2 | 20,000; 76.7 + 38.0 | 30,200; 63.4 + 28.1 |
+| 31,200; 65.6 + 25.0 | 24,700; 66.2 + 36.6 | 25,300; 70.6 + 30.4 |
+| 30,200; 66.6 + 28.5 | 18,400; 88.2 + 42.9 | 26,400; 70.9 + 34.9 |
+| 38,400; 51.1 + 22.8 | 20,100; 76.9 + 43.8 | 33,400; 58.0 + 26.5 |
+| 38,200; 53.2 + 21.6 | 28,100; 63.1 + 33.0 | 33,400; 56.6 + 28.1 |
+
+That is still 0.8 to 0.9 of 19255a7, which sends each batch on a socket of its own. Compressing and assembling the groups has about 5% of the profile. With 16 clients, the ratio was 0.9 before this change, and was not measured again.

@@ -108,5 +108,40 @@ TEST_F(BatchCoalescerTest, LostPageFailsOnlyItsOwnBatchOfARequest) {
   });
 }
 
+// Runs 8 batches while all permits are taken. Two of them fill one request.
+int count_requests_without_permits() {
+  std::atomic<int> request_count = 0;
+  BatchCoalescer coalescer(
+      [&](std::span<PoolOperation> operations, uint64_t, const std::stop_token&) {
+        ++request_count;
+        for (PoolOperation& operation : operations) {
+          if (operation.kind == PoolOperation::Kind::kRead)
+            *static_cast<std::byte*>(operation.output) = std::byte{1};
+        }
+        return RequestOutcome{operations.size()};
+      });
+  std::vector<RequestLimiter::Permit> permits(kMaxRequestCount);
+  for (auto& permit : permits)
+    permit = coalescer.get_limiter().try_acquire_permit(RequestKind::kSmall);
+  std::vector<std::jthread> threads(8);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      std::vector<std::byte> output(100'000);
+      auto read = PoolOperation::make_read(PoolOffset{0}, output);
+      EXPECT_TRUE(coalescer.execute_batch({&read, 1}, 1, {}).result);
+      EXPECT_EQ(output.front(), std::byte{1});
+    });
+  }
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  permits.clear();
+  threads.clear();
+  return request_count;
+}
+
+// A thread that starts late sends a request of its own, so the test repeats the attempt.
+TEST(BatchCoalescerPermitTest, BatchesBehindAFullGroupShareRequests) {
+  EXPECT_TRUE(wait_until([] { return count_requests_without_permits() == 4; }));
+}
+
 }  // namespace
 }  // namespace poolfs::test

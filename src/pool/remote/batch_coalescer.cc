@@ -42,6 +42,8 @@ struct BatchCoalescer::Group {
   std::vector<PoolOperation> operations;
   size_t batch_count = 0;
   size_t transfer_size = 0;
+  bool is_waiting_for_permit = false;
+  bool is_sent = false;
   std::stop_source stop_source;
   std::condition_variable_any send_time_changed;
   std::promise<RequestOutcome> promise;
@@ -53,6 +55,11 @@ RequestOutcome BatchCoalescer::execute_batch(std::span<PoolOperation> batch, uin
   if (stop_token.stop_requested()) return {make_error(EINTR)};
   const size_t transfer_size = estimate_transfer_size(batch);
   Lock lock(mutex_);
+  // A full group keeps its position in the queue for permits, and the next group starts behind it.
+  if (next_group_ && next_group_->is_waiting_for_permit && transfer_size <= kMaxGroupSize &&
+      transfer_size + next_group_->transfer_size > kMaxGroupSize) {
+    next_group_.reset();
+  }
   if (transfer_size + (next_group_ ? next_group_->transfer_size : 0) > kMaxGroupSize ||
       (next_group_ && next_group_->epoch != epoch)) {
     lock.unlock();
@@ -107,7 +114,8 @@ RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperat
       may_exceed_window() ? limiter_.try_acquire_permit(RequestKind::kSmall) : nullptr;
   if (permit ||
       (is_first_member && wait_until_due(lock, *group) && wait_for_permit(lock, *group, permit))) {
-    next_group_.reset();
+    group->is_sent = true;
+    if (next_group_ == group) next_group_.reset();
     group->promise.set_value(send_request(lock, std::move(permit), group->operations,
                                           group->batch_count, group->epoch,
                                           group->stop_source.get_token()));
@@ -128,7 +136,7 @@ RequestOutcome BatchCoalescer::execute_in_group(Lock& lock, std::span<PoolOperat
 
 bool BatchCoalescer::wait_until_due(Lock& lock, Group& group) {
   const std::stop_token stop_token = group.stop_source.get_token();
-  const auto is_sent = [&] { return next_group_.get() != &group; };
+  const auto is_sent = [&] { return group.is_sent; };
   while (!is_sent()) {
     const Clock::time_point send_time = get_next_send_time();
     if (send_time <= get_time_() || stop_token.stop_requested()) return true;
@@ -141,10 +149,11 @@ bool BatchCoalescer::wait_until_due(Lock& lock, Group& group) {
 bool BatchCoalescer::wait_for_permit(Lock& lock, Group& group, RequestLimiter::Permit& permit) {
   permit = limiter_.try_acquire_permit(RequestKind::kSmall);
   if (permit) return true;
+  group.is_waiting_for_permit = true;
   lock.unlock();
   permit = limiter_.acquire_permit(RequestKind::kSmall, group.stop_source.get_token());
   lock.lock();
-  if (next_group_.get() == &group) return true;
+  if (!group.is_sent) return true;
   permit.reset();
   return false;
 }
