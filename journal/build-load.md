@@ -32,3 +32,13 @@ nginx 1.22 has two workers on tmpfs, and checks neither digests nor action resul
 | One server, 19255a7 | 34,300 | 32, 61 | 69.3 + 35.6 | 15.0 + 15.0 |
 | One server, later | 35,300 | 30, 60 | 66.6 + 39.5 | 13.5 + 17.1 |
 | The same over gRPC | 10,700 | 109, 157 | 183.1 + 56.8 | 20.8 + 22.7 |
+
+Four hosts with three members and two copies then ran at `--rate 11000` for 4 s, alternating, with a load average of about 100. Each run has 72 builds, so its p99 is the slowest build.
+
+| A build's p50, p99 in ms | First run | Second | Third |
+|---|---|---|---|
+| nginx, four workers | 29, 73 | 25, 67 | 26, 76 |
+| 19255a7 | 71, 126 | 48, 84 | 57, 94 |
+| 05cf114a | 53, 100 | 49, 88 | 48, 93 |
+
+The target is a p99 of 1.5 times nginx's. These runs do not show that it holds: 19255a7 is about as close here, where a larger load on an idle machine had given 13 times.
