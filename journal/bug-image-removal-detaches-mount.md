@@ -19,6 +19,9 @@ and a mount on a cached path sends no request, so nothing excluded one between t
 **Absent names.** A negative entry keeps its parent, and has no node to prune. So the daemon records the names that it has reported absent in an image, and invalidates them first.
 An image is immutable, so such a name cannot have a mount. The kernel does not report that it has dropped a negative entry, so the daemon also invalidates them once an image has 2²⁰.
 
+**Cost.** After 1.1 million absent names in one image, the daemon had 95 MB of anonymous memory, and the removal took 15 s at a load average of 130. With a few names, it took 0.5 to 1 s.
+The script that had found the race made 29,253 mounts in 90 s, and none was detached.
+
 **What remains.** Before Linux 6.18, a daemon that is not root has neither mechanism. It still invalidates the name, with both effects.
 
 **Test.** `tests/regressions/operations/retiring_image_keeps_entries_in_use.py`, which CI also runs on Linux 6.1.

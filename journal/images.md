@@ -124,6 +124,15 @@ The raw ratios to local disk are 0.95 to 1.37 for a fresh host and 0.91 to 1.15 
 a warm build adds at most 0.08 s to it, and a fresh one 0.5 to 0.8 s, which is up to 24%. That cost is paid once per host, so it weighs less in a longer build.
 A warm build sends nothing because a holder does not validate the image's record. Before, every open and every read did.
 
+The same build from a seal and from an image of one pool, at 1.05 ms and a load average of 72 to 79. The requests include the 7 per second that an idle mount sent at that commit, or about 35 in each build.
+
+| Toolchain | Requests of a fresh host, three runs | Requests when warm | Seconds of a fresh host | Seconds when warm |
+|---|---|---|---|---|
+| Local disk | | | | 4.96, 5.07, 4.13 |
+| Seal | 319, 322, 317 | 33, 31, 35 | 5.68, 5.95, 5.42 | 4.62, 4.70, 5.05 |
+| Image | 377, 371, 373 | 35, 38, 37 | 6.03, 5.34, 5.84 | 4.89, 4.98, 4.75 |
+| Image, `--allow-other` and a bind mount | 357, 359, 357 | 41, 38, 38 | 5.53, 5.65, 5.32 | 5.41, 5.10, 4.97 |
+
 | `poolfs image add` on a mapped pool | Seconds, three alternating runs | CPU seconds | Resident, with the pool's pages |
 |---|---|---|--:|
 | `cp -a` of the toolchain to tmpfs | 0.94, 0.79, 0.82 | 0.77, 0.78, 0.77 | |
