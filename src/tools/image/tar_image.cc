@@ -3,6 +3,8 @@
 #include <archive.h>
 #include <archive_entry.h>
 
+#include <charconv>
+
 #include "common/os/access_acl.h"
 #include "common/timestamp.h"
 #include "image/archive_tree.h"
@@ -137,22 +139,55 @@ Result<void> open_decompressor(archive* decompressor, GzipReader& input) {
   return {};
 }
 
-// An archive_read_callback, whose `context` is the decompressor.
+struct TarInput {
+  static constexpr size_t kMaxPrefixSize = size_t{64} << 10;
+
+  archive* decompressor = nullptr;
+  std::string prefix{};  // The first bytes of the tar stream.
+};
+
+// libarchive ignores a global pax header, which tar writes only at the start of an archive.
+Result<void> check_global_header(std::string_view prefix) {
+  constexpr size_t kHeaderSize = 512;
+  constexpr size_t kTypeOffset = 156;
+  if (prefix.size() < kHeaderSize || prefix[kTypeOffset] != 'g') return {};
+  // Each record has the form "SIZE KEY=VALUE\n", where SIZE counts all its bytes.
+  for (std::string_view records = prefix.substr(kHeaderSize);;) {
+    size_t size = 0;
+    std::from_chars(records.data(), records.data() + records.size(), size);
+    const std::string_view record = records.substr(0, size);
+    if (!record.ends_with('\n')) return {};
+    records.remove_prefix(record.size());
+    const std::string_view assignment = record.substr(record.find(' ') + 1);
+    const std::string_view key = assignment.substr(0, assignment.find('='));
+    if (key == "uid" || key == "gid" || key == "mtime") {
+      return make_error(ENOTSUP,
+                        "the tar stream sets {:?} in a global pax header, which is not supported; "
+                        "set it for each entry, as --pax-option={}:=VALUE does",
+                        key, key);
+    }
+  }
+}
+
+// An archive_read_callback, whose `context` is a TarInput.
 la_ssize_t read_decompressed_bytes(archive* reader, void* context, const void** bytes) {
-  auto* decompressor = static_cast<archive*>(context);
+  auto& [decompressor, prefix] = *static_cast<TarInput*>(context);
   size_t size = 0;
   la_int64_t offset = 0;
   const int status = archive_read_data_block(decompressor, bytes, &size, &offset);
+  if (status == ARCHIVE_OK)
+    prefix.append(static_cast<const char*>(*bytes),
+                  std::min(size, TarInput::kMaxPrefixSize - prefix.size()));
   if (status == ARCHIVE_OK || status == ARCHIVE_EOF) return static_cast<la_ssize_t>(size);
   archive_copy_error(reader, decompressor);
   return ARCHIVE_FATAL;
 }
 
 // Verifies the trailer of a compressed stream, and spares the writer of a pipe an EPIPE.
-Result<void> read_remaining_input(archive* reader, archive* decompressor) {
+Result<void> read_remaining_input(archive* reader, TarInput& input) {
   while (true) {
     const void* bytes = nullptr;
-    const la_ssize_t size = read_decompressed_bytes(reader, decompressor, &bytes);
+    const la_ssize_t size = read_decompressed_bytes(reader, &input, &bytes);
     if (size < 0) return make_archive_error(reader);
     if (size == 0) return {};
   }
@@ -162,10 +197,11 @@ Result<ImagePlan> read_entries(int descriptor, ImageStream& stream) {
   GzipReader input(descriptor);
   const ArchiveHandle decompressor(archive_read_new(), archive_read_free);
   TRY(open_decompressor(decompressor.get(), input));
+  TarInput tar_input{decompressor.get()};
   const ArchiveHandle owner(archive_read_new(), archive_read_free);
   archive* reader = owner.get();
   if (archive_read_support_format_tar(reader) != ARCHIVE_OK ||
-      archive_read_open(reader, decompressor.get(), nullptr, read_decompressed_bytes, nullptr) !=
+      archive_read_open(reader, &tar_input, nullptr, read_decompressed_bytes, nullptr) !=
           ARCHIVE_OK) {
     return make_archive_error(reader);
   }
@@ -175,7 +211,8 @@ Result<ImagePlan> read_entries(int descriptor, ImageStream& stream) {
     if (const Result<void> result = add_entry(reader, header, path, tree, stream); !result)
       return add_error_context(path, result.error());
   }
-  TRY(read_remaining_input(reader, decompressor.get()));
+  TRY(read_remaining_input(reader, tar_input));
+  TRY(check_global_header(tar_input.prefix));
   return tree.make_plan();
 }
 
