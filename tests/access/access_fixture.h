@@ -28,6 +28,10 @@ class AccessFixture : public FileSystemFixture {
       while (append_string(file, std::string(size, 'x'))) {
       }
     }
+    // An append to a file with many extents needs several blocks.
+    static int file_count = 0;
+    while (host.write_file(fmt::format("filler{}", ++file_count), std::string(kBlockSize, 'x'))) {
+    }
   }
 
   std::string url_;
