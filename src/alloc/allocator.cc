@@ -25,7 +25,45 @@ Result<void> Allocator::reload_after_abandoned_commit() {
   return {};
 }
 
+Result<void> Allocator::update_balance() {
+  if (!balance_.is_outdated()) return {};
+  ReconnectingConnection& connection = txn_.get_connection();
+  auto usages = TRY(load_partition_usage(connection, txn_.get_layout().get_partitions()));
+  balance_.update_estimate(std::move(usages), connection.generate_random());
+  return {};
+}
+
+Result<bool> Allocator::select_overflow_partition() {
+  const Layout& layout = txn_.get_layout();
+  if (!layout.is_partitioned() || !can_overflow_ || overflow_partition_) return false;
+  ReconnectingConnection& connection = txn_.get_connection();
+  PartitionUsages usages = TRY(load_partition_usage(connection, layout.get_partitions()));
+  // A search for space frees units into this worker's reservations.
+  for (const PartitionIndex partition : used_partitions_) {
+    for (const Heap heap : kHeaps) {
+      uint64_t& used_count = usages[to_integer(partition)][heap].used;
+      used_count -= std::min<uint64_t>(
+          used_count, partitions_[to_integer(partition)]->count_available_units(heap));
+    }
+  }
+  const auto emptiest = std::ranges::min_element(
+      usages, {}, [&](const PerHeap<Usage>& usage) { return compute_fullness(layout, usage); });
+  overflow_partition_ = PartitionIndex(emptiest - usages.begin());
+  balance_.update_estimate(std::move(usages), connection.generate_random());
+  return true;
+}
+
+Result<bool> Allocator::prepare_retry(const Error& error) {
+  if (error.retry_reason != RetryReason::kReservationEmpty)
+    return error.code == ENOSPC ? select_overflow_partition() : false;
+  TRY(get_partition(refill_partition_).refill_missing_units());
+  TRY(update_balance());
+  return true;
+}
+
 Result<void> Allocator::begin_run() {
+  overflow_partition_.reset();
+  can_overflow_ = false;
   for (const PartitionIndex partition : active_partitions_)
     partitions_[to_integer(partition)]->clear_exhausted_heaps();
   TRY(reload_after_abandoned_commit());
@@ -101,14 +139,17 @@ PartitionSet Allocator::get_exhausted_partitions() const {
     if (partitions_[to_integer(partition)]->get_exhausted_heaps().values != HeapSet{}.values)
       partitions.insert(partition);
   }
-  return partitions;
+  // If even the emptiest partition is exhausted, any other could take its place.
+  return overflow_partition_ && partitions.contains(*overflow_partition_)
+             ? txn_.get_layout().get_partitions()
+             : partitions;
 }
 
 Result<void> Allocator::adjust_reservation() {
   if (txn_.has_abandoned_commit()) return {};
   for (const PartitionIndex partition : used_partitions_)
     TRY(get_partition(partition).adjust_reservation());
-  return {};
+  return update_balance();
 }
 
 bool Allocator::has_returnable_units(const HeapSet& heaps) const {

@@ -2,7 +2,7 @@
 // partition that the worker has used.
 #pragma once
 
-#include "alloc/partition_allocator.h"
+#include "alloc/partition_balance.h"
 
 namespace poolfs {
 
@@ -22,9 +22,9 @@ class Allocator {
     TRY(begin_run());
     while (true) {
       auto result = run_with_reservations(body);
-      if (get_retry_reason(result) != RetryReason::kReservationEmpty) return result;
+      if (result) return result;
       const ConflictHistory history = txn_.get_history();
-      TRY(get_partition(refill_partition_).refill_missing_units());
+      if (!TRY(prepare_retry(result.error()))) return result;
       txn_.resume_history(history);
     }
   }
@@ -35,6 +35,17 @@ class Allocator {
       add_partition(partition);
     active_partitions_.insert(partition);
     return *partitions_[to_integer(partition)];
+  }
+
+  // For new blocks and inodes, which can be in any partition. Both return `preferred` unless it is
+  // overfull. If the body then fails with ENOSPC, run() repeats it with the emptiest partition.
+  PartitionIndex select_block_partition(PartitionIndex preferred) {
+    can_overflow_ = true;
+    return overflow_partition_.value_or(balance_.select_block_partition(preferred));
+  }
+  PartitionIndex select_inode_partition(PartitionIndex preferred) {
+    can_overflow_ = true;
+    return overflow_partition_.value_or(balance_.select_inode_partition(preferred));
   }
 
   static Heap get_record_heap(size_t size) { return PartitionAllocator::get_record_heap(size); }
@@ -55,7 +66,8 @@ class Allocator {
   void set_skips_full_scan(bool skips_full_scan) { skips_full_scan_ = skips_full_scan; }
   bool skips_full_scan() const { return skips_full_scan_; }
 
-  // The heaps that could not supply the latest run(), and the partitions of those heaps.
+  // The heaps that could not supply the latest run(), and the partitions in which freeing units
+  // would help.
   HeapSet get_exhausted_heaps() const;
   PartitionSet get_exhausted_partitions() const;
 
@@ -84,6 +96,10 @@ class Allocator {
   }
 
   void add_partition(PartitionIndex partition);
+  // Returns false if `error` is the result of run().
+  Result<bool> prepare_retry(const Error& error);
+  Result<bool> select_overflow_partition();
+  Result<void> update_balance();
   Result<void> reload_after_abandoned_commit();
   Result<void> begin_run();
   Result<void> begin_attempt();
@@ -97,6 +113,9 @@ class Allocator {
   PartitionSet staged_partitions_;  // Their reservations are in the latest commit.
   PartitionSet stale_partitions_;   // A rollback may have changed their transaction IDs.
   PartitionIndex refill_partition_{};
+  PartitionBalance balance_{txn_.get_layout()};
+  std::optional<PartitionIndex> overflow_partition_;  // Of the latest run().
+  bool can_overflow_ = false;                         // The same.
   bool keeps_surplus_ = false;
   bool skips_full_scan_ = false;
 };

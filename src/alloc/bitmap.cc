@@ -37,6 +37,21 @@ uint32_t select_low_bits(uint32_t mask, uint32_t count) {
   return mask ^ high_bits;
 }
 
+// `words` are those of one partition.
+PerHeap<Usage> sum_usage_words(const Layout& layout, std::span<const Word> words) {
+  PerHeap<Usage> usage;
+  for (size_t index = 0; index < words.size(); ++index)
+    usage.values[index % kHeaps.size()].used += words[index].value;
+  for (const Heap heap : kHeaps) {
+    // The usage words are loaded one after another. If units move between two workers meanwhile,
+    // the sum can be negative or exceed the capacity.
+    usage[heap].capacity = layout.get_partition_capacity(heap);
+    usage[heap].used = std::clamp<int64_t>(static_cast<int64_t>(usage[heap].used), 0,
+                                           static_cast<int64_t>(usage[heap].capacity));
+  }
+  return usage;
+}
+
 }  // namespace
 
 Result<std::vector<PerHeap<Usage>>> load_partition_usage(ReconnectingConnection& connection,
@@ -58,18 +73,9 @@ Result<std::vector<PerHeap<Usage>>> load_partition_usage(ReconnectingConnection&
         kHeaps.size());
   }
   TRY(load_batch_or_damage(connection, loads));
-  std::vector<PerHeap<Usage>> usages(partitions.size());
-  for (size_t index = 0; index < words.size(); ++index)
-    usages[index / word_count].values[index % kHeaps.size()].used += words[index].value;
-  for (PerHeap<Usage>& usage : usages) {
-    for (const Heap heap : kHeaps) {
-      // The usage words are loaded one after another. If units move between two workers meanwhile,
-      // the sum can be negative or exceed the capacity.
-      usage[heap].capacity = layout.get_partition_capacity(heap);
-      usage[heap].used = std::clamp<int64_t>(static_cast<int64_t>(usage[heap].used), 0,
-                                             static_cast<int64_t>(usage[heap].capacity));
-    }
-  }
+  std::vector<PerHeap<Usage>> usages;
+  for (size_t start = 0; start < words.size(); start += word_count)
+    usages.push_back(sum_usage_words(layout, std::span(words).subspan(start, word_count)));
   return usages;
 }
 
@@ -104,10 +110,15 @@ Result<void> PartitionAllocator::take_from_bitmap(Heap heap, uint32_t required_c
   const uint64_t end_index =
       std::min(first_index + word_count, base_index + get_bitmap_word_count(heap));
   std::vector<Word> words;
+  std::array<Word, kUsageLineCount * kHeaps.size()> usage_words;
   const auto take_units = [&]() -> Result<uint64_t> {
     prefetch_usage_words(heap, 1);
-    const auto load = PoolOperation::make_load(layout_.get_bitmap_word(heap, first_index), words);
-    TRY(txn_.execute_loads({&load, 1}));
+    const std::array loads = {
+        PoolOperation::make_load(layout_.get_bitmap_word(heap, first_index), words),
+        layout_.is_partitioned()
+            ? PoolOperation::make_load(layout_.get_usage_lines(partition_), usage_words)
+            : PoolOperation{}};
+    TRY(txn_.execute_loads(std::span(loads).first(layout_.is_partitioned() ? 2 : 1)));
     for (size_t index = 0; index < words.size(); ++index) {
       const uint32_t target_count =
           required_count + (used_slot_count_ < kMaxUsedSlotsAfterBatch
@@ -132,6 +143,8 @@ Result<void> PartitionAllocator::take_from_bitmap(Heap heap, uint32_t required_c
     first_index += TRY(owner_.run_with_reservations(take_units));
   } while (first_index < end_index && held_counts_[heap] < required_count);
   cursors_[heap] = (first_index - base_index) % get_bitmap_word_count(heap);
+  if (layout_.is_partitioned())
+    owner_.balance_.record_refill(partition_, sum_usage_words(layout_, usage_words));
   return {};
 }
 

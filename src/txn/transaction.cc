@@ -287,6 +287,14 @@ Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
       batch_.push_back(PoolOperation::make_read(read.offset + prefix.size(), remainder));
     }
     if (batch_.empty()) return {};
+    // Invariant 5: `guard` validates bytes of another partition only in a later batch.
+    if (get_layout().find_partitions(batch_) !=
+        PartitionSet::make(get_layout().get_partition(guard))) {
+      has_failed_comparisons_ = false;
+      TRY(connection_.execute(batch_));
+      require_validation();
+      return validate();
+    }
     append_prefetches();
     return finish_read_batch(ReadBatch::kGuardedReads);
   }

@@ -24,18 +24,19 @@ constexpr uint32_t kPartitionCount = 8;
 
 class DirectoryPlacementTest : public testing::Test {
  protected:
-  explicit DirectoryPlacementTest(uint32_t partition_count = kPartitionCount)
+  explicit DirectoryPlacementTest(uint32_t partition_count = kPartitionCount,
+                                  uint32_t size_factor = 1)
       : cluster_({.simulator = {.is_remote = true},
                   .format = {.max_hosts = 3,
                              .partition_count = partition_count,
                              .workers_per_host = 2,
                              .hazard_slots_per_host = 16,
                              .removal_log_capacity = 16,
-                             .bucket_count = 2048 / partition_count,
+                             .bucket_count = size_factor * 2048 / partition_count,
                              .record_count = 16384 / partition_count,
                              .word_line_count = 8192 / partition_count,
                              .listing_page_count = 4096 / partition_count,
-                             .data_block_count = 4096 / partition_count},
+                             .data_block_count = size_factor * 4096 / partition_count},
                   .should_poison = false}) {
     for (Host& host : cluster_.get_hosts()) REQUIRE(cluster_.join_host(host));
   }
@@ -184,7 +185,13 @@ TEST_F(DirectoryPlacementTest, RequestsInADistributedDirectoryUseOnePartitionEac
   EXPECT_EQ(run_mount_requests(directory).size(), kPartitionCount);
 }
 
-TEST_F(DirectoryPlacementTest, RequestsInALocalDirectoryUseItsPartition) {
+// New files would leave a partition that is half full.
+class LargePlacementTest : public DirectoryPlacementTest {
+ protected:
+  LargePlacementTest() : DirectoryPlacementTest(kPartitionCount, /*size_factor=*/4) {}
+};
+
+TEST_F(LargePlacementTest, RequestsInALocalDirectoryUseItsPartition) {
   const InodeNumber tree = make_tree("cache");
   InodeNumber directory{};
   for (int index = 0; index <= 0x10; ++index)
@@ -261,9 +268,15 @@ TEST_F(DirectoryPlacementTest, LocalSubdirectoriesLeaveOnlyAFullerPartition) {
               partition);
   const std::vector<std::byte> content(16 * kBlockSize);
   const uint64_t block_count = cluster_.get_layout().get_capacity(Heap::kData) * 4 / 5;
+  PartitionSet partitions;
   for (uint64_t index = 0; index < block_count / 16; ++index) {
     const InodeNumber directory = make_directory(source, std::to_string(index));
     ASSERT_OK(get_writer().publish_file({}, directory, "file", 0644, content));
+    partitions.insert(load_home_copy(directory).get_partition());
+    // Before any partition is half full.
+    if (index == block_count / 16 / 4) {
+      EXPECT_EQ(partitions.size(), kPartitionCount);
+    }
   }
 }
 

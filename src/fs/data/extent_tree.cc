@@ -93,10 +93,19 @@ void append_entries(ExtentVector& output, Node entries) {
   std::copy_backward(entries.begin(), entries.end(), output.end());
 }
 
-void append_extent(ExtentVector& leaf, const Extent& extent) {
+// No extent crosses a partition's end.
+bool starts_partition(const Layout& layout, const Extent& extent) {
+  if (!layout.is_partitioned()) return false;
+  const uint64_t unit = find_data_unit(layout, extent).value_or(0);
+  return unit != 0 &&
+         layout.get_partition(Heap::kData, unit - 1) != layout.get_partition(Heap::kData, unit);
+}
+
+void append_extent(const Layout& layout, ExtentVector& leaf, const Extent& extent) {
   if (extent.block_count == 0) return;
   if (!leaf.empty() && leaf.back().get_end_block() == extent.first_block &&
-      leaf.back().target + leaf.back().block_count * kBlockSize == extent.target) {
+      leaf.back().target + leaf.back().block_count * kBlockSize == extent.target &&
+      !starts_partition(layout, extent)) {
     leaf.back().block_count += extent.block_count;
   } else {
     leaf.push_back(extent);
@@ -110,13 +119,13 @@ Result<void> replace_in_leaf(Context& context, Inode& inode, Node leaf, BlockRan
                       std::ranges::upper_bound(leaf, range.end, {}, &Extent::first_block));
   append_entries(output, {leaf.begin(), affected.begin()});
   for (const Extent& extent : affected)
-    append_extent(output, clip_extent(extent, {0, range.first}));
+    append_extent(context.layout, output, clip_extent(extent, {0, range.first}));
   for (const Extent& extent : new_extents) {
-    append_extent(output, extent);
+    append_extent(context.layout, output, extent);
     inode.record.block_count += extent.block_count;
   }
   for (const Extent& extent : affected) {
-    append_extent(output, clip_extent(extent, {range.end, kMaxExtentBlocks}));
+    append_extent(context.layout, output, clip_extent(extent, {range.end, kMaxExtentBlocks}));
     const Extent removed = clip_extent(extent, range);
     if (removed.block_count == 0) continue;
     inode.record.block_count -= removed.block_count;
@@ -207,6 +216,11 @@ Result<std::optional<Extent>> find_next_extent(Context& context, const Inode& in
 
 Result<Node> load_last_leaf(Context& context, const Inode& inode) {
   return load_last_node(context, inode, 0);
+}
+
+Result<bool> has_spare_blocks(Context& context, const Inode& inode) {
+  const Node leaf = TRY(load_last_leaf(context, inode));
+  return !leaf.empty() && leaf.back().get_end_block() > kSpareBlocks.first;
 }
 
 Result<ExtentVector> find_last_extents(Context& context, const Inode& inode, BlockRange range) {

@@ -14,6 +14,9 @@ struct BlockRange {
   uint64_t end = 0;
 };
 
+// The blocks beyond the maximum file size. See reserved_blocks.h.
+inline constexpr BlockRange kSpareBlocks{kMaxFileBlocks, kMaxExtentBlocks};
+
 // The blocks that the bytes from `offset` up to `end` touch.
 constexpr BlockRange get_block_range(uint64_t offset, uint64_t end) {
   return {offset / kBlockSize, divide_up(end, kBlockSize)};
@@ -26,6 +29,7 @@ Result<std::optional<Extent>> find_next_extent(Context& context, const Inode& in
                                                uint64_t block);
 // Returns the extents of the last leaf.
 Result<std::span<const Extent>> load_last_leaf(Context& context, const Inode& inode);
+Result<bool> has_spare_blocks(Context& context, const Inode& inode);
 // Returns the extents of the last few leaves that overlap `range`, clipped to it.
 Result<ExtentVector> find_last_extents(Context& context, const Inode& inode, BlockRange range);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/data/block_checksums.h"
+#include "fs/data/block_placement.h"
 #include "fs/data/image_checksum_file.h"
 #include "fs/inode/attached_image.h"
 
@@ -60,7 +61,6 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
                           std::span<const std::byte> data,
                           DataLifetime lifetime = DataLifetime::kAttempt,
                           Priority priority = Priority::kNormal) {
-  PartitionAllocator& allocator = context.get_allocator(inode.get_partition());
   const auto stage_bytes = [&](uint64_t unit, std::span<const std::byte> bytes) {
     const PoolOffset target = context.layout.get_unit(Heap::kData, unit);
     stage_block_checksums(context, unit, bytes);
@@ -72,6 +72,16 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
   const uint64_t end = offset + data.size();
   const BlockRange range = get_block_range(offset, end);
   const BlockRange whole_blocks{divide_up(offset, kBlockSize), end / kBlockSize};
+  const PartitionIndex partition = TRY(select_block_partition(context, inode, range));
+  PartitionAllocator& allocator = context.get_allocator(partition);
+  // A refill of the reservation takes two round trips, so an append to a large file reserves as
+  // many blocks as the file has in the partition.
+  if (offset == inode.record.size && offset >= kMinPreallocationSize &&
+      context.worker.connection.is_remote()) {
+    const bool is_own = partition == inode.get_partition();
+    allocator.expect_units(Heap::kData,
+                           range.first / (is_own ? 1 : context.layout.get_partition_count()));
+  }
   TRY(allocator.require(Heap::kData, range.end - range.first, priority));
   if (context.volume.is_remote()) allocator.select_best_fit(Heap::kData, range.end - range.first);
 
@@ -234,12 +244,6 @@ Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
   if (offset > kMaxFileSize - data.size()) return make_error(EFBIG);
   const uint64_t new_size = std::max<uint64_t>(inode.record.size, offset + data.size());
   if (new_size > inode.record.size) TRY(prepare_growth(context, inode, new_size, offset));
-  // A refill of the reservation takes two round trips, so an append to a large file reserves as
-  // many blocks as the file has.
-  if (offset == inode.record.size && offset >= kMinPreallocationSize &&
-      context.worker.connection.is_remote()) {
-    context.get_allocator(inode.get_partition()).expect_units(Heap::kData, offset / kBlockSize);
-  }
   TRY(write_blocks(context, inode, new_size, offset, data, lifetime));
   inode.record.size = new_size;
   return {};

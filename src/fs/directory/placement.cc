@@ -17,15 +17,6 @@ constexpr size_t kMinDigestLength = 24;
 // A subdirectory leaves its parent's partition if that is fuller than another by this fraction.
 constexpr double kMaxFullnessDifference = 1.0 / 16;
 
-double compute_fullness(const PerHeap<Usage>& usage) {
-  double fullness = 0;
-  for (const Heap heap : kHeaps) {
-    fullness = std::max(fullness, static_cast<double>(usage[heap].used) /
-                                      static_cast<double>(usage[heap].capacity));
-  }
-  return fullness;
-}
-
 bool is_letter_or_digit(char character) {
   return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'z') ||
          (character >= 'A' && character <= 'Z');
@@ -107,7 +98,8 @@ Result<PartitionIndex> choose_subdirectory_partition(Context& context, const Ino
   std::vector<std::pair<double, PartitionIndex>> choices;
   for (const PartitionIndex partition : partitions) {
     const double penalty = partition == own ? 0 : kMaxFullnessDifference;
-    choices.emplace_back(compute_fullness(usages[choices.size()]) + penalty, partition);
+    choices.emplace_back(compute_fullness(context.layout, usages[choices.size()]) + penalty,
+                         partition);
   }
   return std::ranges::min(choices).second;
 }

@@ -80,14 +80,8 @@ class SpaceSearch {
 
   Result<bool> retry_with_all_orphans() {
     ReconnectingConnection& connection = writer_.worker.connection;
-    const Layout& layout = volume_.get_layout();
-    const uint64_t word_count = layout.get_reclaim_word_count() / layout.get_partition_count();
-    std::vector<SlotIndex> slots;
-    for (const PartitionIndex partition : get_partitions()) {
-      const auto part =
-          TRY(scan_reclaim_bitmap(connection, to_integer(partition) * word_count, word_count));
-      slots.insert(slots.end(), part.begin(), part.end());
-    }
+    // An orphan can have blocks in any partition.
+    std::vector<SlotIndex> slots = TRY(scan_reclaim_bitmap(connection));
     // Take the orphans in random order, so that concurrent searches of other hosts rarely conflict.
     std::ranges::shuffle(slots, std::minstd_rand(connection.generate_random()));
     return retry_with_orphans(std::move(slots));

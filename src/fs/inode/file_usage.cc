@@ -10,8 +10,7 @@ namespace {
 Result<uint64_t> load_max_file_blocks(Context& context, uint16_t tree, uint64_t block_count) {
   const auto record = TRY(load_tree_record(context.txn, tree));
   if (!record || record->max_block_count == 0) return UINT64_MAX;
-  uint64_t limit =
-      std::min(record->max_block_count, context.layout.get_partition_capacity(Heap::kData));
+  uint64_t limit = record->max_block_count;
   if (std::cmp_greater(block_count,
                        context.volume.get_tree_counters().get_pressure_block_limit() / 2)) {
     ReconnectingConnection& connection = context.worker.connection;

@@ -158,6 +158,7 @@ Inode create_inode(Context& context, PartitionIndex partition, uint32_t mode, ui
     partition = PartitionIndex(context.worker.connection.generate_random() %
                                context.layout.get_partition_count());
   }
+  partition = context.get_allocator().select_inode_partition(partition);
   // An inode number is derived from a transaction ID of this worker: the successor of the ID of its
   // previous creation in `partition`, or for the first creation this attempt's ID. These strictly
   // increase and never exceed the current ID, so no number repeats, even after a restart. The

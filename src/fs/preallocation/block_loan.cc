@@ -112,9 +112,10 @@ Result<void> BlockLoan::return_blocks(BlockRange range, uint64_t max_count) {
     const uint64_t count = get_partition_allocator().count_available_units(Heap::kData);
     if (count == 0) return BlockRange{range.end, range.end};
     Inode inode = TRY(load_unrecovered_inode(context, record_.inode));
-    const Extent hole =
-        TRY(reserve_first_hole(context, inode, range, std::min(count, max_count))).replaced;
-    if (hole.block_count > 0) TRY(store_inode(context, inode));
+    const ReservationStep step =
+        TRY(reserve_first_hole(context, inode, range, std::min(count, max_count)));
+    const Extent& hole = step.replaced;
+    if (hole.block_count > 0 || step.has_moved_blocks) TRY(store_inode(context, inode));
     return BlockRange{hole.first_block, hole.get_end_block()};
   };
   while (range.first < range.end && max_count > 0) {

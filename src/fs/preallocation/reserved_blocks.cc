@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/thread/abortable_wait.h"
+#include "fs/data/block_placement.h"
 #include "fs/inode/file_usage.h"
 #include "fs/lock/load_open_file.h"
 #include "fs/lock/lock_set.h"
@@ -35,22 +36,28 @@ Result<SlotLock> acquire_loan_lock(Volume& volume, const std::stop_token& stop_t
   return SlotLock(&is_locked);
 }
 
+// Only data blocks in the inode's partition can be reserved.
 struct BlockCoverage {
-  bool is_complete = false;  // Every block is a data block of the file.
+  bool is_complete = false;
   uint64_t data_count = 0;
   uint64_t unwritten_count = 0;
+  uint64_t other_partition_count = 0;
 };
 
 Result<BlockCoverage> get_coverage(Context& context, const Inode& inode, BlockRange range) {
-  uint64_t total_count = 0;
-  uint64_t unwritten_count = 0;
+  BlockCoverage coverage;
   for (const Extent& extent : TRY(find_extents(context, inode, range))) {
     const uint64_t count = std::min(range.end, extent.get_end_block()) -
                            std::max<uint64_t>(range.first, extent.first_block);
-    if (find_data_unit(context.layout, extent)) total_count += count;
-    if (extent.is_unwritten()) unwritten_count += count;
+    if (is_in_inode_partition(context.layout, inode, extent)) {
+      coverage.data_count += count;
+      if (extent.is_unwritten()) coverage.unwritten_count += count;
+    } else if (find_data_unit(context.layout, extent)) {
+      coverage.other_partition_count += count;
+    }
   }
-  return BlockCoverage{total_count == range.end - range.first, total_count, unwritten_count};
+  coverage.is_complete = coverage.data_count == range.end - range.first;
+  return coverage;
 }
 
 // The first and the last block are not borrowed: a concurrent write to their other bytes relies on
@@ -166,11 +173,13 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
   const uint64_t missing_count =
       TRY(volume.run(caller_, Access::kRead, [&](Context& context) -> Result<uint64_t> {
         const Inode inode = TRY(load_mutable_file(context, file_));
-        const uint64_t hole_count =
-            range.end - range.first - TRY(get_coverage(context, inode, range)).data_count;
+        const BlockCoverage coverage = TRY(get_coverage(context, inode, range));
+        const uint64_t hole_count = range.end - range.first - coverage.data_count;
+        const uint64_t new_count =
+            inode.record.block_count + hole_count - coverage.other_partition_count;
         // In a tree with a budget, eviction makes the space.
-        if (hole_count == 0 || TRY(check_file_blocks(context, inode.record.cache_tree,
-                                                     inode.record.block_count + hole_count))) {
+        if (hole_count == 0 ||
+            TRY(check_file_blocks(context, inode.record.cache_tree, new_count))) {
           return 0;
         }
         const BlockRange spare = get_spare_range(context.layout, hole_count, false);
@@ -192,7 +201,9 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
     return translate_error(result.error(), caller_.stop_token);
   }
   if (TRY(has_free_space())) return {};
-  return make_error(ENOSPC, "the pool has fewer than {} free data blocks", missing_count);
+  return make_error(ENOSPC, "the {} has fewer than {} free data blocks",
+                    volume.get_layout().is_partitioned() ? "file's partition" : "pool",
+                    missing_count);
 }
 
 Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
@@ -213,7 +224,8 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
     }
     // Skipped blocks may be those of a call that has yet to fail. The new content version keeps it
     // from freeing them.
-    if (step.replaced.block_count > 0 || step.has_skipped_unwritten_blocks || reserves_overwrites) {
+    if (step.replaced.block_count > 0 || step.has_skipped_unwritten_blocks ||
+        step.has_moved_blocks || reserves_overwrites) {
       TRY(store_inode(context, inode));
     }
     const auto leaf = TRY(load_last_leaf(context, inode));
@@ -257,11 +269,6 @@ Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Ino
   return coverage.is_complete &&
          (file.has_reserved_blocks || coverage.unwritten_count == range.end - range.first) &&
          TRY(has_spare_blocks(context, inode));
-}
-
-Result<bool> has_spare_blocks(Context& context, const Inode& inode) {
-  const auto leaf = TRY(load_last_leaf(context, inode));
-  return !leaf.empty() && leaf.back().get_end_block() > kSpareBlocks.first;
 }
 
 Result<std::optional<WriteReservation>> find_write_reservation(Context& context, OpenFile& file,

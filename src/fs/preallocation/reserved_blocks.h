@@ -66,8 +66,6 @@ Result<bool> is_range_reserved(Context& context, const OpenFile& file, const Ino
 // An attempt of a write. It sets its second parameter to the blocks that it writes.
 using WriteBody = std::function<Result<size_t>(Context&, BlockRange&)>;
 
-Result<bool> has_spare_blocks(Context& context, const Inode& inode);
-
 // The reserved blocks of a file, as a write to `range` has found them.
 struct WriteReservation {
   BlockRange range;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fs/data/block_placement.h"
 #include "fs/data/file_data.h"
 #include "fs/inode/file_usage.h"
 
@@ -13,7 +14,8 @@ constexpr int kMaxSkippedExtentCount = 64;
 constexpr uint64_t kBlocksPerSpareCheck = 32;
 constexpr uint64_t kMaxAddedSpareCount = 4 * kNodeBlockCount;
 
-Result<void> copy_base_blocks(Context& context, Inode& inode, BlockRange range) {
+Result<void> copy_blocks(Context& context, Inode& inode, BlockRange range) {
+  context.reserves_blocks = true;
   const uint64_t offset = range.first * kBlockSize;
   const auto bytes = context.txn.allocate_bytes((range.end - range.first) * kBlockSize);
   return write_data(context, inode, offset,
@@ -54,14 +56,19 @@ Result<ReservationStep> reserve_first_hole(Context& context, Inode& inode, Block
     if (!is_hole) {
       (extent->is_unwritten() ? step.has_skipped_unwritten_blocks : step.has_written_blocks) = true;
     }
-    if (!is_hole && find_data_unit(context.layout, *extent)) {
+    if (!is_hole && is_in_inode_partition(context.layout, inode, *extent)) {
       block = extent->get_end_block();
       continue;
     }
     uint64_t end = std::min(range.end, block + max_count);
     if (extent) end = std::min(end, is_hole ? extent->first_block : extent->get_end_block());
-    TRY(is_hole ? map_unwritten_blocks(context, inode, {block, end})
-                : copy_base_blocks(context, inode, {block, end}));
+    TRY(is_hole || extent->is_unwritten() ? map_unwritten_blocks(context, inode, {block, end})
+                                          : copy_blocks(context, inode, {block, end}));
+    if (!is_hole && find_data_unit(context.layout, *extent)) {
+      step.has_moved_blocks = true;
+      block = end;
+      break;
+    }
     step.replaced.block_count = end - block;
     if (!is_hole)
       step.replaced.target = extent->target + (block - extent->first_block) * kBlockSize;

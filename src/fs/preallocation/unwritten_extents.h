@@ -12,7 +12,6 @@ inline constexpr uint64_t kOverwriteBlockCount = 8;
 // The blocks for copying one root-to-leaf path of extent nodes, if each node splits.
 inline constexpr uint64_t kNodeBlockCount = 8;
 inline constexpr uint64_t kMinSpareBlockCount = kOverwriteBlockCount + kNodeBlockCount;
-inline constexpr BlockRange kSpareBlocks{kMaxFileBlocks, kMaxExtentBlocks};
 
 // Returns the spare blocks that a file with `block_count` reserved blocks needs. In the worst case
 // each block becomes an extent of its own, and each leaf is half full. Counting two entries less
@@ -25,10 +24,11 @@ struct ReservationStep {
   Extent replaced;
   bool has_skipped_unwritten_blocks = false;
   bool has_written_blocks = false;  // Skipped or copied.
+  bool has_moved_blocks = false;    // From another partition. `replaced` is then empty.
 };
 
-// Handles the first hole or base image extent of `range`, as far as `max_count` blocks go. The
-// caller stores the inode.
+// Handles the first hole of `range`, or extent that is not in the inode's partition, as far as
+// `max_count` blocks go. The caller stores the inode.
 Result<ReservationStep> reserve_first_hole(Context& context, Inode& inode, BlockRange range,
                                            uint64_t max_count);
 // Frees up to `max_count` blocks of the last unwritten extent in `range`, and returns them.

@@ -58,6 +58,7 @@ struct Context {
   CommitEffects& effects;
   std::optional<Timestamp> time{};
   RetryAction retry_action{};
+  bool reserves_blocks = false;  // So its writes must stay in the inode's partition.
   // Of the directory of the latest name, or else of the first loaded inode.
   std::optional<SpaceConsumer> space_consumer{};
 

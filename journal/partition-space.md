@@ -1,0 +1,55 @@
+# Sharing space between partitions
+
+The first partitioned pools kept a file entirely in the partition of its name. The fault test showed what that costs: with three partitions,
+`exhaust-data` got ENOSPC from 45% use, and `full-pool-faults` at 67%, against its limit of 7/8. The fillers use one plain directory, as `import` or a user does.
+An empty 1 GiB pool with four partitions also refused an image of 300 MiB, and every host would have read an image from one server.
+
+## When does an allocation leave its partition?
+
+| Option | Result |
+|---|---|
+| Only after ENOSPC | My first plan. The partition is then completely full, and what cannot move has no space: a name above 152 bytes, an extent node, an inode record of more than 7 extents. Each later operation would also scan the full bitmap first |
+| From a fixed fullness, such as 15/16 | A huge directory's partition would be half inodes by then, so its names would get little more than half of the records |
+| **From half full, and 1/16 above the mean** | The names get about 3/4. A cache at 90% never qualifies, since hashing keeps its partitions within a few percent |
+
+The attempt after ENOSPC stays, in the emptiest partition, so that an old estimate changes no result.
+
+## How does a worker learn the fullness?
+
+| Option | Cost, computed for 1,000 hosts and 64 partitions |
+|---|---|
+| Each host loads all partitions once a second | 1,000 requests/s for each server, a tenth of its load |
+| After each host has allocated 1/64 of a partition | Cheap, but 1,000 hosts together fill the partition before any has looked |
+| When the worker's own usage line has changed | Publishing and evicting workers differ, so a line drifts although the sum is constant. Nearly every refill would load all partitions |
+| **Each refill also loads its partition's 16 usage lines, and a change of 1/64 loads all** | 1 KiB in a batch that is sent anyway. A cache in its steady state loads nothing more |
+
+A worker never refills in a partition that it avoids, so while it avoids one, it loads all at every 16th refill.
+
+## What may be elsewhere?
+
+Letting every payload move would have been the most general. But R8 needs a deletion to free units where it takes them, and a block loan needs the blocks that it frees to return
+as spare blocks from which an extent node can be taken. Both would have had to gather units from several reservations.
+So only plain file data and new inodes move. `fallocate` and a page fault treat a block of another partition like one of the base image, and copy it.
+A file with spare blocks writes only in its own partition. The loan code has not changed, at the price of a documented limit.
+
+Large writes also rotate, from the third MiB on, so that the readers of one large file use all servers. A write below 128 KiB does not:
+it would take two round trips instead of one, and so would each read of it.
+
+A read from another partition cannot share a batch with the comparison of its inode, since the parts have no order. `PartitionSpaceTest` shows the wrong bytes,
+with a valid checksum, when a defect patch merges the two batches.
+
+## Results
+
+Three partitions, 6 hosts, one run each:
+
+| Scenario | Before | After |
+|---|---|---|
+| `exhaust-data` | ENOSPC from 45% | No violation, 100% use |
+| `full-pool-faults` | ENOSPC at 67% | No violation, 100% use |
+| `exhaust-words`; `exhaust-table` in a cache tree | Not run | No violation, 100% and 99% |
+| `exhaust-records` in a cache tree | Not run | 100% use, but **ENOSPC at 2,471 files, against a limit of 2,562** |
+| `exhaust-records` and `exhaust-table` in a plain directory | 1,765 files of 2,562; not run | **1,607 of 2,562, and 1,534 of 2,126** |
+
+The last row is the limit of one directory's names, which cannot move. I have not explained why its first figure fell; the directories' partitions differ between runs.
+In the row before it, the pool has under 6,000 records. I believe that the emergency reserves and removal logs, which every worker has in every partition, make the difference, but have not counted them.
+The speed of large files against a striped pool is not measured yet.

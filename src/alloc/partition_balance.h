@@ -1,0 +1,48 @@
+// A worker's estimate of which partitions are much fuller than the pool as a whole. New inodes and
+// blocks avoid those, so that the rest of their space remains for what cannot be elsewhere: names,
+// extent nodes and reserved blocks. An outdated estimate changes no result, since Allocator::run()
+// loads a new one before it refuses an operation.
+#pragma once
+
+#include "alloc/partition_allocator.h"
+
+namespace poolfs {
+
+using PartitionUsages = std::vector<PerHeap<Usage>>;
+
+// The greatest fraction in use of any heap, or of the table.
+double compute_fullness(const Layout& layout, const PerHeap<Usage>& usage);
+
+class PartitionBalance {
+ public:
+  explicit PartitionBalance(const Layout& layout) : layout_(layout) {}
+
+  // Both return `preferred` unless it is overfull.
+  PartitionIndex select_block_partition(PartitionIndex preferred) const {
+    return blocks_.overfull.contains(preferred) ? blocks_.alternative : preferred;
+  }
+  PartitionIndex select_inode_partition(PartitionIndex preferred) const;
+
+  // Each refill loads the usage of its own partition anyway.
+  void record_refill(PartitionIndex partition, const PerHeap<Usage>& usage);
+  bool is_outdated() const { return is_outdated_; }
+  // `usages` has all partitions.
+  void update_estimate(PartitionUsages usages, uint64_t random_number);
+
+ private:
+  struct Placement {
+    PartitionSet overfull;
+    PartitionIndex alternative{};
+  };
+
+  Placement compute_placement(const auto& get_fullness, uint64_t random_number) const;
+
+  const Layout& layout_;
+  PartitionUsages usages_;
+  Placement blocks_;
+  Placement entries_;
+  uint32_t refill_count_ = 0;  // Since update_estimate().
+  bool is_outdated_ = false;
+};
+
+}  // namespace poolfs

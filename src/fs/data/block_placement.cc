@@ -1,0 +1,44 @@
+#include "fs/data/block_placement.h"
+
+namespace poolfs {
+namespace {
+
+// From kFirstRotatedStripe on, the stripes of a file rotate over all partitions.
+constexpr uint64_t kStripeBlockCount = kMaxAtomicWriteSize / kBlockSize;
+constexpr uint64_t kFirstRotatedStripe = 2;
+// A commit in two partitions takes a further round trip, which is too much for a shorter write.
+constexpr uint64_t kMinRotatedBlockCount = 32;
+
+PartitionIndex get_preferred_partition(const Layout& layout, const Inode& inode, BlockRange range) {
+  uint64_t distance = range.first / kStripeBlockCount;
+  if (layout.places_inodes_at_random()) {
+    distance = range.first + range.end;
+  } else if (distance < kFirstRotatedStripe || range.end - range.first < kMinRotatedBlockCount) {
+    distance = 0;
+  }
+  return PartitionIndex((to_integer(inode.get_partition()) + distance) %
+                        layout.get_partition_count());
+}
+
+}  // namespace
+
+Result<PartitionIndex> select_block_partition(Context& context, const Inode& inode,
+                                              BlockRange range) {
+  const PartitionIndex own = inode.get_partition();
+  Allocator& allocator = context.get_allocator();
+  if (!context.layout.is_partitioned() || context.reserves_blocks || allocator.keeps_surplus() ||
+      inode.record.has_reserved_overwrites()) {
+    return own;
+  }
+  const PartitionIndex partition =
+      allocator.select_block_partition(get_preferred_partition(context.layout, inode, range));
+  // The write may replace reserved blocks, whose successors must be reserved too.
+  return partition != own && TRY(has_spare_blocks(context, inode)) ? own : partition;
+}
+
+bool is_in_inode_partition(const Layout& layout, const Inode& inode, const Extent& extent) {
+  const std::optional<uint64_t> unit = find_data_unit(layout, extent);
+  return unit && layout.get_partition(Heap::kData, *unit) == inode.get_partition();
+}
+
+}  // namespace poolfs
