@@ -33,8 +33,8 @@ class DirectoryPlacementTest : public testing::Test {
                              .hazard_slots_per_host = 16,
                              .removal_log_capacity = 16,
                              .bucket_count = size_factor * 2048 / partition_count,
-                             .record_count = 16384 / partition_count,
-                             .word_line_count = 8192 / partition_count,
+                             .record_count = size_factor * 16384 / partition_count,
+                             .word_line_count = size_factor * 8192 / partition_count,
                              .listing_page_count = 4096 / partition_count,
                              .data_block_count = size_factor * 4096 / partition_count},
                   .should_poison = false}) {
