@@ -74,6 +74,10 @@ class HostFarmTest : public FileSystemFixture {
     }
   }
 
+  nanoseconds measure_lag() {
+    return abs(nanoseconds(environment_.get_wall_time() - running_hosts_.front()->get_time()));
+  }
+
   int64_t count_records(HostState state) {
     return std::ranges::count(REQUIRE(read_pool_status(memory_)).hosts, state, &HostStatus::state);
   }
@@ -213,6 +217,42 @@ TEST_F(HostFarmTest, JoinLoadsTheHostTableOnce) {
   const Traffic large_table = measure_join(1024);
   EXPECT_EQ(large_table.batch_count, small_table.batch_count);
   EXPECT_LE(large_table.byte_count, small_table.byte_count + 512 * sizeof(HostWords) + 1024);
+}
+
+TEST_F(HostFarmTest, PoolTimeCatchesUpWhileMostHostsHaveVanished) {
+  create_farm(32);
+  add_hosts(3);
+  run_for(2s);
+  stop_hosts(3);
+  environment_.advance_time(1h);
+  SkewedEnvironment& environment = skewed_environments_.emplace_back(environment_, 0s);
+  const auto add_host = [&] { running_hosts_.push_back(REQUIRE(try_join(environment))); };
+  add_host();
+  for (int round = 0; round < 4; ++round) {
+    add_host();
+    run_for(kLease / 4);
+    stop_hosts(1);
+  }
+  run_for(5s);
+  EXPECT_LT(measure_lag(), 5ms);
+
+  // The vanished hosts' votes for the previous step do not count for another one.
+  environment.step_wall_clock(5s);
+  run_for(10s);
+  EXPECT_LT(measure_lag(), 5ms);
+}
+
+TEST_F(HostFarmTest, IdlePeriodsBetweenVanishedHostsDoNotAccumulate) {
+  create_farm(32);
+  for (int round = 0; round < 30; ++round) {
+    stop_hosts(running_hosts_.size());
+    environment_.advance_time(1h);
+    add_hosts(1);
+    run_for(kLease / 4);
+    // A host expires within two leases, which are 8 rounds.
+    ASSERT_LT(measure_lag(), 10h) << "round " << round;
+    ASSERT_LE(count_records(HostState::kLive), 10) << "round " << round;
+  }
 }
 
 // Most hosts watch only three records, which for many of them all have the minority's clock.

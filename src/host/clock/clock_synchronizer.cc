@@ -22,8 +22,11 @@ constexpr nanoseconds kMaxWordAge = 300ms;
 constexpr nanoseconds kPollInterval = 500us;
 // A joining host takes live hosts that miss their ticks for this long to be paused or dead.
 constexpr nanoseconds kJoinTimeout = 2s;
-// An older heartbeat may precede a step of the pool time, so its skew counts as 0.
+// An older heartbeat may precede a step of the pool time.
 constexpr nanoseconds kMaxVoteAge = 2s;
+// Two skews are equal if they differ by at most this much, and by at most a quarter. Each join that
+// sees no tick changes them by kMaxWordAge.
+constexpr nanoseconds kMaxSkewDifference = 2s;
 // Below this excess, the difference is the error of reading two clocks.
 constexpr nanoseconds kMinExcess = 20us;
 // 2020-01-01. A wall clock before it was never set, and has no vote.
@@ -36,6 +39,15 @@ constexpr nanoseconds kMaxExcessOfSingleHost = std::chrono::years(2);
 // Otherwise the word is of an earlier generation or damaged, and must be swapped.
 bool can_raise(const Word& word, const ClockWord& time) {
   return is_clean(word) && ClockWord::decode(word.value).generation == time.generation;
+}
+
+// The skew for which the host of `heartbeat` votes. An old heartbeat counts only if it has the skew
+// of `own`, which shows that the pool time has not stepped since. Otherwise it votes for no change.
+int64_t compute_vote(const Heartbeat& heartbeat, const Heartbeat& own) {
+  if (std::abs(own.pool_time - heartbeat.pool_time) <= kMaxVoteAge.count())
+    return heartbeat.get_skew();
+  const int64_t tolerance = std::min(kMaxSkewDifference.count(), std::abs(own.get_skew()) / 4);
+  return std::abs(heartbeat.get_skew() - own.get_skew()) <= tolerance ? own.get_skew() : 0;
 }
 
 }  // namespace
@@ -242,12 +254,13 @@ Result<int64_t> ClockSynchronizer::follow_majority(std::span<const HostWords> ho
                                                    std::span<const Word> heartbeats) {
   const Heartbeat own = clock_.get_heartbeat();
   std::vector<int64_t> skews;
+  Timestamp reached_time = own.wall_time;
   if (own.wall_time >= kMinWallTime) skews.push_back(own.get_skew());
   for (size_t index = 0; index < hosts.size(); ++index) {
     const auto heartbeat = Heartbeat::decode(heartbeats[index]);
     if (!is_other_live_host(hosts, index) || heartbeat.wall_time < kMinWallTime) continue;
-    const bool is_recent = std::abs(own.pool_time - heartbeat.pool_time) <= kMaxVoteAge.count();
-    skews.push_back(is_recent ? heartbeat.get_skew() : 0);
+    skews.push_back(compute_vote(heartbeat, own));
+    reached_time = std::min(reached_time, heartbeat.wall_time);
   }
   if (skews.empty()) skews.push_back(0);
   std::ranges::sort(skews);
@@ -258,6 +271,10 @@ Result<int64_t> ClockSynchronizer::follow_majority(std::span<const HostWords> ho
   // A host can read only its own wall clock exactly. So it steps the pool time forward to that
   // clock, and only if a majority is at least as far ahead.
   if (own.get_skew() > 0 && own.get_skew() <= lead) clock_.catch_up_with_wall_clock();
+  // Hosts that run one at a time have different skews, but all wall clocks have passed this time.
+  // The median would step more often than once in a lease, and each long step delays all expiries.
+  if (reached_time - own.pool_time > kMaxIgnoredLead.count())
+    clock_.catch_up({reached_time, clock_.get_word().generation});
   if (excess <= (skews.size() > 1 ? kMaxExcess : kMaxExcessOfSingleHost)) {
     if (lead > kMaxIgnoredLead.count()) return CensusWord::kNeedsStep;
     return excess >= kMinExcess ? std::min(excess.count(), CensusWord::kMaxExcess) : 0;
