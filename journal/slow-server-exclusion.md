@@ -43,7 +43,7 @@ The partner begins no join until the excluded server has answered promptly for 4
 10 minutes, because a machine that is slow only under load passes every probe while it is excluded. A restarted process joins at once.
 
 The first version kept its evidence across failovers. `ReplicaThatReachesOnlyTheArbiterLosesTheTicket` cuts a link twenty times in a
-row, the silences added up to a suspicion, and redundancy no longer returned in time. Evidence now counts only within one pairing.
+row, the silences added up to a suspicion, and redundancy no longer returned in time. That evidence now counts only within one pairing. Stalls above the failover timeout [are counted separately](bug-server-with-long-stalls-flaps.md).
 
 ## Measurements
 

@@ -9,16 +9,18 @@ namespace {
 
 constexpr Duration kMaxExclusionTime = 5s;
 
-// Pauses each of `machines` for 200 ms of every 300.
+// Pauses each of `machines` for `pause_time`, and lets it run for `run_time`, repeatedly.
 Result<void> run_with_stalls(Cluster& cluster, const std::vector<ServerMachine*>& machines,
-                             Duration duration) {
-  for (Duration time{}; time + 300ms <= duration; time += 300ms) {
+                             Duration duration, Duration pause_time = 200ms,
+                             Duration run_time = 100ms) {
+  const Duration period = pause_time + run_time;
+  for (Duration time{}; time + period <= duration; time += period) {
     std::list<Fault> pauses;
     for (ServerMachine* machine : machines)
       pauses.emplace_back(cluster, get_fault_kind("pause"), *machine);
-    TRY(cluster.run_for(200ms));
+    TRY(cluster.run_for(pause_time));
     for (Fault& pause : pauses) pause.repair_machine();
-    TRY(cluster.run_for(100ms));
+    TRY(cluster.run_for(run_time));
   }
   return {};
 }
@@ -92,6 +94,28 @@ TEST_P(SlowServerTest, SlowReplicaIsExcludedAndItsSecondProbationIsLonger) {
   EXPECT_GT(*first_time, 4s);
   EXPECT_GT(*second_time, *first_time + 3s);
   expect_success(check_final_failover(cluster_));
+}
+
+TEST_P(SlowServerTest, ReplicaWhoseStallsExceedTheFailoverTimeoutIsExcluded) {
+  for (const auto& [pause_time, run_time] :
+       {std::pair(600ms, 400ms), {500ms, 100ms}, {1000ms, 1000ms}, {2000ms, 2000ms}}) {
+    SCOPED_TRACE(fmt::format("pause_time {} ms", pause_time.count()));
+    const Duration duration = std::max<Duration>(kMaxExclusionTime, 3 * (pause_time + run_time));
+    expect_success(run_with_stalls(cluster_, {slow_machine_}, duration, pause_time, run_time));
+    expect_success(check_excluded(*healthy_machine_));
+    const uint16_t failover_count = healthy_machine_->get_status()->failover_count;
+    expect_success(run_with_stalls(cluster_, {slow_machine_}, 12s, pause_time, run_time));
+    EXPECT_EQ(healthy_machine_->get_status()->failover_count, failover_count);
+    expect_success(check_recovery(cluster_));
+  }
+  expect_success(check_final_failover(cluster_));
+}
+
+TEST_P(SlowServerTest, RareTimeoutsCauseNoExclusion) {
+  for (int index = 0; index < 5; ++index) {
+    expect_success(run_with_stalls(cluster_, {slow_machine_}, 3s, 600ms, 2400ms));
+    EXPECT_NE(healthy_machine_->get_status()->partner_state, PartnerState::kExcluded);
+  }
 }
 
 TEST_P(SlowServerTest, SuspectLosesTheTicketAlthoughItReachesTheArbiterFirst) {

@@ -20,7 +20,8 @@ class PartnerMonitor {
   // `is_paired`: the log between this replica and its partner is open, and has carried a ticket.
   void handle_tick(bool is_paired);
   // This replica is about to continue alone. A suspect partner then stays excluded until it has
-  // answered promptly for a probation, whose length doubles with each exclusion.
+  // answered promptly for a probation, whose length doubles with each exclusion. A partner that
+  // keeps timing out gets the shortest probation.
   void record_failover();
 
  private:
@@ -31,6 +32,10 @@ class PartnerMonitor {
     uint32_t late_tick_count = 0;  // In the long gaps of the current period.
   };
 
+  bool is_silent(const ReplyGaps& gaps) const {
+    return gaps.silent_tick_count > max_gap_tick_count_;
+  }
+  void update_silence_balance(bool is_paired);
   void end_period();
   void clear_evidence();
 
@@ -47,10 +52,15 @@ class PartnerMonitor {
   // Consecutive periods in which the partner was slow, although it was not overloaded and the
   // arbiter was fast.
   uint32_t suspect_period_count_ = 0;
+  // Rises by 2 for each tick of a long gap, and falls by 1 for each other. It outlasts a failover.
+  uint32_t silence_balance_ = 0;
+  bool was_partner_silent_ = false;  // At the previous tick.
+  uint32_t timeout_count_ = 0;       // The failovers from a silent partner since the balance was 0.
   bool is_excluded_ = false;
-  uint32_t prompt_period_count_ = 0;  // Consecutive, during an exclusion.
-  uint32_t probation_period_count_ = 0;
-  uint64_t return_tick_ = 0;  // The end of the latest exclusion.
+  uint32_t prompt_period_count_ = 0;     // Consecutive, during an exclusion.
+  uint32_t required_period_count_ = 0;   // The probation of the current exclusion.
+  uint32_t probation_period_count_ = 0;  // Of the latest exclusion of a suspect.
+  uint64_t return_tick_ = 0;             // The end of the latest exclusion.
 };
 
 }  // namespace poolfs
