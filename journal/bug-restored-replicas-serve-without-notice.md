@@ -14,7 +14,7 @@ That overlooked the inodes. No program can set a `ctime` or a birth time, so no 
 | The start file too | It keeps its later birth time if it is overwritten, and gets a new one if it is replaced |
 
 A copy from the current run has an occupied process slot, and is refused as before. If both replicas differ from their records, the member waits for `promote --force`.
-One restored file needs no operator, since its partner is compared with it. The verdict stays in the sums file until the replica gets a role, so a restart does not clear it.
+One restored file was at first thought to need no operator, [which was wrong](bug-restored-file-serves-beside-outdated-partner.md). The verdict stays until the replica gets a role, so a restart does not clear it.
 Feature bit 1024 says that a record is expected, so the files of earlier releases start. An existing record counts without that bit too, unless the pool is new or accepted.
 
 **The first fix** recorded the replica's `ctime` at a clean stop. It had three faults:

@@ -139,6 +139,36 @@ TEST_F(DamagedPageTest, RestoredFilesWaitForTheOperatorAcrossRestarts) {
   EXPECT_EQ(REQUIRE(join_pool(url_).read_file("saved")), "content");
 }
 
+// The restore erases a promotion, of which the partner's file has no trace.
+TEST_F(DamagedPageTest, RestoredFileWaitsBesideAnOutdatedPartner) {
+  for (const bool is_sole : {true, false}) {
+    SCOPED_TRACE(is_sole ? "the restored file is sole" : "both files ended in one log");
+    if (is_sole) {
+      stop_servers_around_write();
+    } else {
+      arbiter_.stop_process(SIGKILL);
+      set_peer_partition(true);
+      for (Machine* machine : {&second_, &first_}) machine->server.stop_process(SIGTERM);
+      set_peer_partition(false);
+      start_arbiter();
+    }
+    run_shell_checked("cp -a $1 $1.old", {first_.path});
+    start_machine(first_);
+    run_poolfs_checked({"promote", url_, "--force"});
+    REQUIRE(join_pool(url_).write_file("lost", "content"));
+    first_.server.stop_process(SIGTERM);
+    run_shell_checked("cp -a $1.old $1", {first_.path});
+
+    start_machine(first_);
+    start_machine(second_);
+    ASSERT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
+    first_.server.wait_for_message("were restored");
+    EXPECT_EQ(fetch_member(url_).get_copy_count(), 0);
+    run_poolfs_checked({"promote", url_, "--force"});
+    wait_for_redundancy(url_);
+  }
+}
+
 TEST_F(DamagedPageTest, FilesRestoredFromAnEarlierCrashWaitForTheOperator) {
   for (const char* files : {"$name", "$name .$name.sums", "$name .$name.*"}) {
     SCOPED_TRACE(files);

@@ -31,9 +31,10 @@ Result<uint64_t> load_birth_time(const std::string& path) {
   return time.tv_sec * uint64_t{1'000'000'000} + time.tv_nsec;
 }
 
-// Generations are comparable only between files with one trailer ID.
-uint64_t load_trailer_id(const MappedPool& replica) {
-  return replica.get_memory().load_word(kTrailerReferenceOffset).value_or(Word{}).tag;
+// Generations are comparable only between the states of one inode with one trailer ID.
+Result<uint64_t> load_file_id(const MappedPool& replica) {
+  return TRY(load_file_status(replica.get_file(), replica.get_location())).st_ino ^
+         replica.get_memory().load_word(kTrailerReferenceOffset).value_or(Word{}).tag;
 }
 
 }  // namespace
@@ -47,7 +48,7 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
   if (error) return make_error(error.value(), "{}: {}", location, error.message());
   const std::string prefix = replica_path.parent_path() / ("." + replica_path.filename().string());
   const std::string path = prefix + ".sums";
-  const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_system_error(path);
   const struct stat status = TRY(load_file_status(file, path));
   // Any user can create a file in /dev/shm.
@@ -63,8 +64,9 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
   if (errno != 0) return make_system_error(fmt::format("{}: cannot allocate {} bytes", path, size));
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error(path);
-  auto sums = std::make_unique<PageSumsFile>(
-      replica, std::span(static_cast<uint64_t*>(address), count), prefix + ".start");
+  auto sums =
+      std::make_unique<PageSumsFile>(replica, std::span(static_cast<uint64_t*>(address), count),
+                                     prefix + ".start", std::move(file));
 
   // A replica without the feature bit, but with a header, is a copy from before an upgrade.
   uint64_t& start_time = sums->mapping_[kStartTime];
@@ -73,9 +75,13 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
       load_replica_record(replica.get_memory()).state != FileState::kUnreplicated;
   if (!is_expected && !is_former_replica) {
     start_time = kAbsentStartTime;
-  } else if (!sums->has_matching_header()) {
-    start_time = kRestoredStartTime;
+    return sums;
   }
+  const bool is_same_file = TRY(load_file_id(replica)) == sums->mapping_[kFileId];
+  sums->is_replica_restored_ = !is_same_file || !sums->has_matching_header();
+  // The generation of an overwritten file will reach the recorded one. Another file leaves the
+  // header unchanged, so that the original can be moved back.
+  if (is_same_file && sums->is_replica_restored_) start_time = kRestoredStartTime;
   return sums;
 }
 
@@ -83,27 +89,28 @@ PageSumsFile::~PageSumsFile() { munmap(mapping_.data(), mapping_.size_bytes()); 
 
 bool PageSumsFile::has_matching_header() const {
   return load_birth_time(start_path_) == mapping_[kStartTime] &&
-         load_trailer_id(replica_) == mapping_[kTrailerId] &&
          load_dirty_generation(replica_) >= mapping_[kGeneration];
-}
-
-bool PageSumsFile::is_replica_restored() const {
-  return mapping_[kStartTime] == kRestoredStartTime;
 }
 
 Result<void> PageSumsFile::confirm_replica() {
   if (unlink(start_path_.c_str()) != 0 && errno != ENOENT) return make_system_error(start_path_);
   start_file_.reset(open(start_path_.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!start_file_.is_valid()) return make_system_error(start_path_);
-  mapping_[kStartTime] = TRY(load_birth_time(start_path_));
-  mapping_[kTrailerId] = load_trailer_id(replica_);
-  mapping_[kGeneration] = load_dirty_generation(replica_);
+  confirmed_header_[kStartTime] = TRY(load_birth_time(start_path_));
+  confirmed_header_[kFileId] = TRY(load_file_id(replica_));
+  confirmed_header_[kGeneration] = load_dirty_generation(replica_);
+  std::ranges::copy(confirmed_header_, mapping_.begin());
+  is_replica_restored_ = false;
   return {};
 }
 
 Result<void> PageSumsFile::sync_files() const {
-  if ((!start_file_.is_valid() || fsync(start_file_.get()) == 0) &&
-      msync(mapping_.data(), mapping_.size_bytes(), MS_SYNC) == 0) {
+  // After a truncation, the mapping is no longer backed by the file.
+  constexpr ssize_t kHeaderSize = sizeof(confirmed_header_);
+  if ((!start_file_.is_valid() ||
+       (pwrite(file_.get(), confirmed_header_.data(), kHeaderSize, 0) == kHeaderSize &&
+        fsync(start_file_.get()) == 0)) &&
+      fdatasync(file_.get()) == 0) {
     return {};
   }
   return make_system_error(replica_.get_location() + ": cannot write its page sums to storage");

@@ -19,8 +19,12 @@ class PageSumsFile {
   static Result<std::unique_ptr<PageSumsFile>> open_file(const MappedPool& replica,
                                                          bool is_expected);
 
-  PageSumsFile(const MappedPool& replica, std::span<uint64_t> mapping, std::string start_path)
-      : replica_(replica), mapping_(mapping), start_path_(std::move(start_path)) {}
+  PageSumsFile(const MappedPool& replica, std::span<uint64_t> mapping, std::string start_path,
+               FileDescriptor file)
+      : replica_(replica),
+        file_(std::move(file)),
+        mapping_(mapping),
+        start_path_(std::move(start_path)) {}
   PageSumsFile(const PageSumsFile&) = delete;
   PageSumsFile& operator=(const PageSumsFile&) = delete;
   ~PageSumsFile();
@@ -30,20 +34,24 @@ class PageSumsFile {
   std::span<uint64_t> get_storage() const { return mapping_.subspan(kHeaderCount); }
   // True if the replica's file may be older than the one that its latest server has left. Later
   // processes see that too, until one calls confirm_replica().
-  bool is_replica_restored() const;
+  bool is_replica_restored() const { return is_replica_restored_; }
   // The caller holds the dirty flag, and has not changed the replica's content yet.
   Result<void> confirm_replica();
+  // Also rewrites the header, so that damage during this run does not count as a restore.
   Result<void> sync_files() const;
 
  private:
-  enum HeaderIndex : size_t { kStartTime, kTrailerId, kGeneration, kHeaderCount };
+  enum HeaderIndex : size_t { kStartTime, kFileId, kGeneration, kHeaderCount };
 
   bool has_matching_header() const;
 
   const MappedPool& replica_;
+  const FileDescriptor file_;
   const std::span<uint64_t> mapping_;
   const std::string start_path_;
   FileDescriptor start_file_;  // Invalid until confirm_replica().
+  std::array<uint64_t, kHeaderCount> confirmed_header_{};
+  bool is_replica_restored_ = false;
 };
 
 }  // namespace poolfs

@@ -308,7 +308,7 @@ bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
     return peer.record.state == FileState::kAbsent ||
            (peer.role == ReplicaRole::kUnassigned && record_.supersedes_partner(peer.record));
   }
-  if (is_restored_ && peer.is_restored != 0) return false;  // Both may be from one backup.
+  if (is_unassigned && get_status().is_history_uncertain(peer)) return false;
   if (record_.state == FileState::kSole) {
     // If this file were an old copy, its partner would have a later term.
     const bool is_partner =

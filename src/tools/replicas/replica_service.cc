@@ -230,11 +230,14 @@ void ReplicaService::report_wait(const ReplicaStatus& status, std::span<const Pe
   }
   if (now < report_time_ || status.record.state == FileState::kAbsent) return;
   report_time_ = now + 6 * kWarningPeriod;
-  const auto is_restored = [](const Peer& peer) { return peer.status->is_restored != 0; };
-  if (status.is_restored != 0 && std::ranges::any_of(peers, is_restored)) {
+  const auto is_uncertain = [&](const Peer& peer) {
+    return status.is_history_uncertain(*peer.status);
+  };
+  if (std::ranges::any_of(peers, is_uncertain)) {
     return spdlog::warn(
-        "{}: this file and its peer's were restored or copied since their servers stopped, "
-        "and may lack confirmed changes; `poolfs promote --force` serves them",
+        "{}: cannot prove that its file is the latest, since the files were restored or copied on "
+        "at least one machine, and may lack confirmed changes; `poolfs promote --force` serves "
+        "them",
         options_.path.string());
   }
   spdlog::warn(

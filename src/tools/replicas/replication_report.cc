@@ -53,8 +53,8 @@ Result<void> check_latest(const MemberReport& member, const ReplicaReport& lates
                         address);
     }
     if (address == latest.address) continue;
-    if (latest.status->is_restored != 0 && status->is_restored != 0) {
-      return make_error(ENODATA, "both files were restored or copied since their servers stopped");
+    if (latest.status->is_history_uncertain(*status)) {
+      return make_error(ENODATA, "the files were restored or copied on at least one machine");
     }
     if (latest.status->record.term == 0) {
       return make_error(ENODATA, "neither file has been a replica, so they cannot be compared");
