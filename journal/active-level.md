@@ -26,7 +26,7 @@ and these start with the size of their fields.
 | Where the pool stores its level | Result |
 |---|---|
 | In the superblock | The field and the checksum take two CASes, in each of up to 64 members |
-| **In a global word** | One CAS. Attaching reads 8 more bytes, and servers other than that of member 0 cannot check it |
+| **In a global word** | One CAS. Attaching reads 8 more bytes, and servers other than that of member 0 [must ask for it](bug-earlier-level-server-serves-after-activation.md) |
 
 | How a join excludes an activation | Result |
 |---|---|

@@ -130,6 +130,7 @@ Result<int> serve_replicas(const ServeArguments& arguments) {
   std::vector<ReplicaServiceOptions> replicas = {arguments.options};
   if (is_ring) replicas = TRY(plan_ring_replicas(arguments.ring, arguments.options, key));
   for (const ReplicaServiceOptions& options : replicas) TRY(check_existing_file(options));
+  if (is_ring) TRY(check_reported_level(replicas.front(), key));
   ReplicaServices services;
   for (const ReplicaServiceOptions& options : replicas) {
     TRY(services.emplace_back(std::make_unique<ReplicaService>(options, key))->restart_server());

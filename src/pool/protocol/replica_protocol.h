@@ -87,6 +87,7 @@ struct ReplicaStatusFields {
   uint64_t partner_process_id = 0;
   PartnerState partner_state = PartnerState::kNormal;
   uint32_t is_overloaded = 0;  // Requests queue in this server, although it runs without stalls.
+  uint64_t active_level = 0;   // Of the pool, if the file is a complete copy of member 0.
 
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
   bool can_accept_log() const {

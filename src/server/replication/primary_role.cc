@@ -55,6 +55,7 @@ void Replica::handle_status_as_primary(const std::string& address,
     return close_sent_log(peer.record.log_id, "has withdrawn");
   }
   if (partner_monitor_.is_excluded(peer.process_id)) return;
+  if (peer.highest_level < load_active_level()) return;  // That server exits.
   const bool can_join =
       is_sole() ? peer.can_accept_log() : run_->backup_log_ != nullptr && is_replacement(peer);
   // After a forced promotion of this replica, or if the peer's file was accepted and used alone.

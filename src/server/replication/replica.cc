@@ -49,6 +49,10 @@ Result<ReplyPlan> Replica::execute_batch(std::span<const PoolOperation> operatio
   return plan;
 }
 
+uint32_t Replica::load_active_level() const {
+  return record_.is_complete() && file_.load_active_level ? file_.load_active_level() : 0;
+}
+
 ReplicaStatus Replica::get_status() const {
   ReplicaStatus status{{.process_id = options_.process_id,
                         .state_id = state_id_,
@@ -66,7 +70,8 @@ ReplicaStatus Replica::get_status() const {
                         .is_restored = is_restored_,
                         .partner_process_id = partner_monitor_.get_process_id(),
                         .partner_state = partner_monitor_.get_state(),
-                        .is_overloaded = tick_count_ < overload_expiry_tick_}};
+                        .is_overloaded = tick_count_ < overload_expiry_tick_,
+                        .active_level = load_active_level()}};
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();

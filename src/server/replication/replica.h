@@ -97,6 +97,7 @@ class Replica {
   bool has_file() const { return record_.state <= FileState::kSole; }
   bool is_sole() const { return run_ && run_->is_sole_; }
   bool is_paired() const { return role_ == ReplicaRole::kBackup || (run_ && run_->backup_log_); }
+  uint32_t load_active_level() const;
   void store_record(const ReplicaRecord& record);
   Result<void> ensure_file_marked();
   void set_role(ReplicaRole role, std::string_view cause);

@@ -1,6 +1,8 @@
 // A replica's memory, as the chunks that a join compares and copies.
 #pragma once
 
+#include <functional>
+
 #include "server/replication/messages.h"
 
 namespace poolfs {
@@ -23,6 +25,7 @@ struct ReplicaFile {
   // From the sums file, if there is one.
   std::span<uint64_t> checksum_storage{};
   bool is_restored = false;
+  std::function<uint32_t()> load_active_level{};  // Empty unless the file has the level word.
 
   bool is_verified_by_hosts(Region region) const;
   // Returns the parts of `region` that are outside `local_regions`.

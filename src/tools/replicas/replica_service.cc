@@ -6,6 +6,7 @@
 
 #include "admin/pool_member.h"
 #include "common/thread/interruptible_sleep.h"
+#include "format/level_word.h"
 #include "pool/pool_url.h"
 #include "pool/remote/remote_pool.h"
 #include "tools/replicas/exclusion_check.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr std::chrono::milliseconds kMaintenancePeriod{20};
 constexpr std::chrono::milliseconds kCreationRetryDelay{200};
 constexpr std::chrono::milliseconds kExclusionRetryDelay{500};
+constexpr std::chrono::milliseconds kLevelRetryDelay{500};
 constexpr std::chrono::seconds kWarningPeriod{10};
 constexpr std::chrono::seconds kFirstWarningDelay{3};
 
@@ -60,6 +62,19 @@ bool has_excess_bytes(const ReplicaStatusFields& status, const ReplicaStatusFiel
 }
 
 }  // namespace
+
+Result<bool> check_reported_level(const ReplicaServiceOptions& options, const TokenKey& key) {
+  const auto& members = options.pool_url.members;
+  const MemberReport member =
+      fetch_member_report(members.empty() ? MemberAddresses{options.peer_address} : members.front(),
+                          key, {.is_from_server = true});
+  for (const auto& [address, status] : member.replicas) {
+    if (!status) continue;
+    const LevelWord levels{.active_level = static_cast<uint16_t>(status->active_level)};
+    TRY(levels.check_support(address, get_highest_level()));
+  }
+  return member.find_primary() != nullptr;
+}
 
 std::vector<std::string> ReplicaService::list_arbiters() {
   std::vector<std::string> addresses = arbiter_follower_.get_addresses();
@@ -285,7 +300,16 @@ Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> 
       }
     }
   };
+  // One answer of the primary suffices, since no level is activated while this server runs.
+  const auto confirm_level = [&](const ReplicaService& service) {
+    Result<bool> is_confirmed = false;
+    while (is_confirmed == false && sleep_unless_stopped(kLevelRetryDelay, stop_source.get_token()))
+      is_confirmed = check_reported_level(service.get_options(), service.get_key());
+    if (!is_confirmed && stop_source.request_stop())
+      first_failure = tl::unexpected(is_confirmed.error());
+  };
   std::vector<std::jthread> threads;
+  threads.emplace_back(confirm_level, std::cref(*services.front()));
   for (const auto& service : services) threads.emplace_back(maintain_service, std::ref(*service));
   while (sleep_unless_stopped(kMaintenancePeriod, stop_source.get_token()))
     update_arbiters(services);

@@ -36,6 +36,7 @@ class ReplicaService {
       : options_(std::move(options)), key_(key), arbiter_follower_(options_.arbiter_member, key) {}
 
   const ReplicaServiceOptions& get_options() const { return options_; }
+  const TokenKey& get_key() const { return key_; }
   // Thread-safe.
   std::vector<std::string> list_arbiters();
   // Opens the file again, and returns once the server listens.
@@ -72,8 +73,12 @@ class ReplicaService {
   std::chrono::steady_clock::time_point report_time_;
 };
 
-// Maintains the replicas of this process until `stop_token` stops. An error ends that only while no
-// replica has had a role, and is otherwise logged.
+// Asks the servers of member 0, or the peer if `options` names no pool, for the active level. Fails
+// with EPROTONOSUPPORT if this program lacks it. Returns true if the primary has answered.
+Result<bool> check_reported_level(const ReplicaServiceOptions& options, const TokenKey& key);
+
+// Maintains the replicas of this process until `stop_token` stops, or check_reported_level() fails.
+// Any other error ends that only while no replica has had a role, and is otherwise logged.
 Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> services,
                                const std::stop_token& stop_token);
 

@@ -5,6 +5,7 @@
 
 #include "admin/mkfs/new_pool_file.h"
 #include "admin/pool_member.h"
+#include "format/level_word.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/protocol/handshake.h"
 #include "pool/striped/striped_member.h"
@@ -145,6 +146,15 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   replica.has_had_sums_file = (superblock.features & kPageSumsFeature) != 0;
   replica.file.memory = pool->get_memory();
   replica.file.host_verified_regions = TRY(list_host_verified_regions(superblock));
+  if (superblock.label.member_index == 0) {
+    const Layout layout = TRY(superblock.compute_layout());
+    const PoolOffset address = get_member_offset(layout, LevelWord::get_address(layout));
+    // The limit keeps a damaged word from stopping other servers of this release.
+    replica.file.load_active_level = [memory = pool->get_memory(), address] {
+      const Word word = memory.load_word(address).value_or(Word{});
+      return std::min<uint32_t>(LevelWord::decode(word.value).active_level, get_highest_level());
+    };
+  }
   const PoolOffset trailer_offset = TRY(get_trailer_offset(superblock));
   // No member has a high-water mark for itself.
   replica.file.checksum_address = get_high_water_mark_address(superblock.label.member_index);
