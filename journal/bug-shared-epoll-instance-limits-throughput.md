@@ -37,3 +37,15 @@ One mapped host, `bench --sizes small --external-eviction` for 1 s, daemon and c
 | 256 | 63, 67, 68 (46-68) | 46, 55, 60 (7-10) | 73, 77, 69 (28-39) |
 
 The price is the p99 with many more clients than CPUs: the shared instance served them in arrival order, and the scheduler does not.
+
+With one memory server, 256 clients first made 18, 16 and 18 thousand operations a second, against 24, 22 and 22 with libmicrohttpd. A profile of the context switches put the additional ones
+into `RequestLimiter::acquire_permit()`, below the listener. A later commit, with other changes of the remote path and a load average of 45, gave:
+
+| Clients | libmicrohttpd | Thread for each busy connection |
+|--:|---|---|
+| 1 | 11, 12, 11 (0.36-0.49) | 14, 12, 14 (0.32-0.34) |
+| 16 | 34, 31, 39 (6.0-8.4) | 28, 33, 42 (5.6-7.5) |
+| 256 | 30, 26, 22 (54-123) | 27, 22, 30 (40-75) |
+
+At 200 operations a second from 4 clients, the whole mapped daemon took 177, 190 and 160 µs for each with libmicrohttpd, 209, 243 and 300 with the shared instance, and 193, 219 and 218 now.
+These figures include its background threads, which differ between the commits.
