@@ -8,6 +8,8 @@
 namespace poolfs::simulation {
 namespace {
 
+constexpr uint32_t kWordIndex = 40;  // Of a global word that the pool does not use.
+
 // A worker that has joined nothing.
 class Client {
  public:
@@ -20,13 +22,16 @@ class Client {
   }
 
   // Adds 1 to the word of each of `partitions`. Unless `may_vote`, the commit is ordered.
-  void increment_words(std::initializer_list<uint32_t> partitions, bool may_vote = true) {
+  Result<void> increment_words(std::initializer_list<uint32_t> partitions, bool may_vote = true) {
     if (!may_vote) txn_.resume_history({.conflict_count = 2});
-    EXPECT_TRUE(run_transaction(txn_, [&]() -> Result<void> {
+    return run_transaction(txn_, [&]() -> Result<void> {
       for (const uint32_t partition : partitions)
         TRY(txn_.store(get_word(partition), TRY(txn_.load(get_word(partition))) + 1));
       return {};
-    }));
+    });
+  }
+  uint64_t load_word(uint32_t partition, uint32_t index = kWordIndex) {
+    return REQUIRE(run_transaction(txn_, [&] { return txn_.load(get_word(partition, index)); }));
   }
   std::array<uint64_t, 2> load_words() {
     return REQUIRE(run_transaction(txn_, [&]() -> Result<std::array<uint64_t, 2>> {
@@ -37,15 +42,28 @@ class Client {
   Process& process;
 
  private:
-  PoolOffset get_word(uint32_t partition) const {
-    constexpr uint32_t kUnusedIndex = 40;
-    return pool_context_->layout.get_global_word(kUnusedIndex, PartitionIndex{partition});
+  PoolOffset get_word(uint32_t partition, uint32_t index = kWordIndex) const {
+    return pool_context_->layout.get_global_word(index, PartitionIndex{partition});
   }
 
   std::unique_ptr<PoolContext> pool_context_;
   ReconnectingConnection connection_;
   Transaction txn_;
 };
+
+ClusterOptions make_cluster_options(uint64_t seed) {
+  return {.simulator = {.seed = seed, .is_remote = true},
+          .format = {.max_hosts = 2,
+                     .partition_count = 2,
+                     .workers_per_host = 1,
+                     .hazard_slots_per_host = 16,
+                     .removal_log_capacity = 2,
+                     .bucket_count = 4,
+                     .record_count = 32,
+                     .word_line_count = 32,
+                     .listing_page_count = 32,
+                     .data_block_count = 32}};
+}
 
 // Runs `interfere` while `action` is paused before each of its accesses in turn, and then `check`.
 // The seeds vary the order in which the parts of a batch run.
@@ -56,17 +74,7 @@ void explore_pauses(const std::function<void(Client&)>& action,
     bool was_paused = true;
     for (uint64_t access_index = 0; std::exchange(was_paused, false); ++access_index) {
       SCOPED_TRACE(fmt::format("seed {}, access {}", seed, access_index));
-      Cluster cluster({.simulator = {.seed = seed, .is_remote = true},
-                       .format = {.max_hosts = 2,
-                                  .partition_count = 2,
-                                  .workers_per_host = 1,
-                                  .hazard_slots_per_host = 16,
-                                  .removal_log_capacity = 2,
-                                  .bucket_count = 4,
-                                  .record_count = 32,
-                                  .word_line_count = 32,
-                                  .listing_page_count = 32,
-                                  .data_block_count = 32}});
+      Cluster cluster(make_cluster_options(seed));
       cluster.get_simulator().set_store_observer({});
       Client victim(cluster, 0);
       Client survivor(cluster, 1);
@@ -99,10 +107,10 @@ TEST_P(PartitionTransactionTest, CommitIsAtomicBesideChangeOfEitherWord) {
     ++expected[partition];
     explore_pauses(
         [](Client& client) {
-          client.increment_words({0, 1}, GetParam());
+          EXPECT_TRUE(client.increment_words({0, 1}, GetParam()));
         },
         [&](Client& client) {
-          client.increment_words({partition});
+          EXPECT_TRUE(client.increment_words({partition}));
           const auto values = client.load_words();
           EXPECT_EQ(values[partition], values[1 - partition] + 1);
         },
@@ -118,9 +126,33 @@ TEST_P(PartitionTransactionTest, ReaderSeesBothWordsAtOneInstant) {
   explore_pauses(
       expect_equal_words,
       [](Client& client) {
-        client.increment_words({0, 1}, GetParam());
+        EXPECT_TRUE(client.increment_words({0, 1}, GetParam()));
       },
       expect_equal_words);
+}
+
+// R11. The victim's next call touches neither word, and no later helper may change the outcome.
+TEST_P(PartitionTransactionTest, TimedOutCommitIsFinalAfterTheNextCall) {
+  bool has_timed_out = true;
+  for (uint64_t access_index = 0; has_timed_out; ++access_index) {
+    Cluster cluster(make_cluster_options(access_index));
+    cluster.get_simulator().set_store_observer({});
+    Client victim(cluster, 0);
+    Client survivor(cluster, 1);
+    victim.process.call_before_access(access_index, [&] { victim.process.begin_outage(); });
+    victim.process.spawn_fiber([&] {
+      std::ignore = victim.increment_words({0, 1}, GetParam());
+      victim.process.call_before_access(0, nullptr);
+      has_timed_out = victim.process.has_outage();
+      victim.process.end_outage();
+      victim.load_word(0, kWordIndex + 1);
+    });
+    cluster.run_fibers();
+    const uint64_t last_value = survivor.load_word(1);
+    EXPECT_EQ(survivor.load_word(0), last_value) << "access " << access_index;
+    EXPECT_EQ(survivor.load_word(1), last_value) << "access " << access_index;
+    cluster.get_simulator().shut_down();
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, PartitionTransactionTest, testing::Bool(),
