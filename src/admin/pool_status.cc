@@ -114,13 +114,10 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
   status.max_hosts = geometry.max_hosts;
   status.lease = std::chrono::milliseconds(geometry.lease_milliseconds);
   status.space = TRY(load_space_usage(connection));
-  if (pool_context->layout.is_partitioned()) {
+  if (pool_context->layout.is_partitioned())
     status.partition_spaces = TRY(load_partition_spaces(connection));
-    status.space.table_slots.used = 0;
-    for (const SpaceUsage& space : status.partition_spaces)
-      status.space.table_slots.used += space.table_slots.used;
-  }
-  status.probe_length_histogram = TRY(sample_table(connection)).probe_length_histogram;
+  status.probe_length_histogram =
+      TRY(sample_table(connection, pool_context->layout.get_partitions())).probe_length_histogram;
   status.orphan_count = TRY(count_orphans(connection));
   TreeIndexCache index_cache;
   const auto txn = std::make_unique<Transaction>(connection, std::nullopt);

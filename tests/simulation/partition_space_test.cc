@@ -108,6 +108,17 @@ TEST_F(PartitionSpaceTest, OnePlainDirectoryFillsThePool) {
     expect_parts(fmt::format("{:0200}", index), kFileSize, kFileSize);
 }
 
+TEST_F(PartitionSpaceTest, TableUsageCountsEveryPartition) {
+  constexpr uint64_t kFileCount = 200;
+  const auto get_used_count = [&] {
+    return static_cast<double>(REQUIRE(get_second().get_space_usage({})).table_slots.used);
+  };
+  const double initial_count = get_used_count();
+  for (uint64_t index = 0; index < kFileCount; ++index) create_file(std::to_string(index));
+  // One partition alone would give 0, or 8 times as many.
+  EXPECT_NEAR(get_used_count() - initial_count, 2 * kFileCount, 1.5 * kFileCount);
+}
+
 TEST_F(PartitionSpaceTest, ReservedRangeOfRotatedFileIsWritableOnFullPool) {
   constexpr uint64_t kSize = 4 * kMaxAtomicWriteSize;
   File file = create_file("file");

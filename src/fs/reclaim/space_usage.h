@@ -9,8 +9,9 @@ struct TableSample {
   std::vector<uint64_t> probe_length_histogram;
 };
 
-// The keys of a partition are spread evenly, so its first buckets represent its table.
-Result<TableSample> sample_table(ReconnectingConnection& connection, PartitionIndex partition = {});
+// The keys of a partition are spread evenly, so its first buckets represent its table. The result
+// is the sum over `partitions`.
+Result<TableSample> sample_table(ReconnectingConnection& connection, PartitionSet partitions);
 // Takes time in proportion to the number of workers, whatever the pool's size.
 Result<SpaceUsage> load_space_usage(ReconnectingConnection& connection);
 // The same for each partition.
