@@ -9,7 +9,8 @@ groups:
         annotations:
           summary: "{{ $value }} hosts cannot reach {{ $labels.server }}"
       - alert: PoolfsRedundancyLost
-        expr: max by (job, member) (poolfs_server_replica_redundant) == 0
+        # Both replicas must reach the arbiter. A retired replica reports 0.
+        expr: sum by (job, member) (poolfs_server_replica_redundant) < 2
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -33,11 +34,11 @@ groups:
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the host records are free"
       - alert: PoolfsNearlyFull
-        expr: max by (job, resource) (poolfs_mount_space_used / poolfs_mount_space_capacity) > 0.95
+        expr: max by (job, resource) (poolfs_mount_space_max_used_ratio) > 0.95
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.resource }} are {{ $value | humanizePercentage }} used"
+          summary: "{{ $labels.resource }} are {{ $value | humanizePercentage }} used in the pool or in one partition; see poolfs status"
       - alert: PoolfsMountErrors
         expr: sum by (job, errno) (rate(poolfs_mount_errors_total{errno=~"EIO|ENOSPC|EFBIG|ENFILE"}[5m])) > 0
         labels: {severity: warning}
@@ -48,6 +49,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "HTTP requests fail with status {{ $labels.code }}"
+      - alert: PoolfsGrpcErrors
+        expr: sum by (job, code) (rate(poolfs_grpc_responses_total{code=~"8|14"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "gRPC calls fail with status {{ $labels.code }} (8 is RESOURCE_EXHAUSTED, 14 is UNAVAILABLE)"
       - alert: PoolfsHostExpired
         expr: sum by (job) (increase(poolfs_mount_expired_hosts_total[15m])) > 0
         labels: {severity: warning}

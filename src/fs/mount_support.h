@@ -58,6 +58,11 @@ class MountSupport {
   // Makes this host publish its traffic for `poolfs top`. The front ends record their requests in
   // the result, which lives as long as `file_system`.
   static TrafficMeter& start_traffic_recording(FileSystem& file_system);
+  // Counts a request that has failed outside a transaction as an error of the cache tree `tree`.
+  static void record_tree_error(FileSystem& file_system, uint16_t tree);
+  // FileSystem::get_space_usage() for each partition. A pool without partitions has one.
+  static Result<std::vector<SpaceUsage>> load_partition_spaces(FileSystem& file_system,
+                                                               const Caller& caller);
   // Every record that is not free counts as used.
   static Result<Usage> load_host_record_usage(FileSystem& file_system, const Caller& caller);
   // The time without a heartbeat after which a host expires, and others can break its locks.

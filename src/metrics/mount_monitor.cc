@@ -53,19 +53,19 @@ void MountMonitor::run_sampler(uint32_t sample_cost, const std::stop_token& stop
 }
 
 void MountMonitor::sample_space(SpaceWarnings& warnings, const std::stop_token& stop_token) {
-  const Result<SpaceUsage> space = file_system_.get_space_usage({.stop_token = stop_token});
-  if (space) {
-    for (const std::string& warning : warnings.update_usage(*space)) spdlog::warn("{}", warning);
+  const auto spaces = MountSupport::load_partition_spaces(file_system_, {.stop_token = stop_token});
+  if (spaces) {
+    for (const std::string& warning : warnings.update_usage(*spaces)) spdlog::warn("{}", warning);
   }
   std::optional<Usage> host_records;
-  if (has_endpoint_ && space) {
+  if (has_endpoint_ && spaces) {
     const auto usage =
         MountSupport::load_host_record_usage(file_system_, {.stop_token = stop_token});
     if (usage) host_records = *usage;
   }
   const std::lock_guard lock(mutex_);
   host_records_ = host_records;
-  space_ = space ? std::optional(*space) : std::nullopt;
+  partition_spaces_ = spaces.value_or(std::vector<SpaceUsage>());
 }
 
 Result<void> MountMonitor::set_description(const std::string& description) {
@@ -148,12 +148,18 @@ std::vector<MetricSample> MountMonitor::collect_samples() {
     samples.push_back({"free_host_records", "Host records that no live or failed host has",
                        host_records_->capacity - host_records_->used});
   }
-  if (!space_) return samples;
+  if (partition_spaces_.empty()) return samples;
   for (const SpaceResource& resource : kSpaceResources) {
-    const Usage& usage = (*space_).*resource.usage;
+    const Usage usage = sum_usage(partition_spaces_, resource);
+    const SpaceUsage& fullest =
+        partition_spaces_[find_fullest_partition(partition_spaces_, resource)];
     const std::map<std::string, std::string> labels = {{"resource", resource.name}};
     samples.push_back({"space_capacity", "Units in the pool", usage.capacity, labels});
     samples.push_back({"space_used", "Units in use in the pool", usage.used, labels});
+    samples.push_back({"space_max_used_ratio",
+                       "Used share of the fullest partition, or of a pool without partitions",
+                       static_cast<uint64_t>(get_used_percent(fullest.*resource.usage) * 100),
+                       labels, 1e-4});
   }
   return samples;
 }

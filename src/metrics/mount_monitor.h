@@ -48,7 +48,7 @@ class MountMonitor {
   bool has_endpoint_ = false;
   std::mutex mutex_;  // Guards the next four members.
   std::string description_;
-  std::optional<SpaceUsage> space_;
+  std::vector<SpaceUsage> partition_spaces_;  // Empty if the latest sample has failed.
   std::optional<Usage> host_records_;
   std::vector<CacheTreeStatus> trees_;
   std::jthread sampler_;

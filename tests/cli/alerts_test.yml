@@ -5,14 +5,15 @@ tests:
     input_series:
       - {series: 'poolfs_mount_server_connected{server="a"}', values: 0+0x120}
       - {series: 'poolfs_mount_server_connected{server="b"}', values: 1+0x120}
-      - {series: 'poolfs_mount_space_used{resource="records"}', values: 96+0x120}
-      - {series: 'poolfs_mount_space_capacity{resource="records"}', values: 100+0x120}
-      - {series: 'poolfs_mount_space_used{resource="data_blocks"}', values: 91+0x120}
-      - {series: 'poolfs_mount_space_capacity{resource="data_blocks"}', values: 100+0x120}
+      - {series: 'poolfs_mount_space_max_used_ratio{resource="records"}', values: 0.96+0x120}
+      - {series: 'poolfs_mount_space_max_used_ratio{resource="data_blocks"}', values: 0.91+0x120}
       - {series: 'poolfs_mount_errors_total{errno="EIO"}', values: 0+1x120}
       - {series: 'poolfs_mount_errors_total{errno="EEXIST"}', values: 0+1x120}
       - {series: 'poolfs_http_responses_total{code="507"}', values: 0+1x120}
       - {series: 'poolfs_http_responses_total{code="404"}', values: 0+1x120}
+      - {series: 'poolfs_grpc_responses_total{code="8"}', values: 0+0x117 20+0x2}
+      - {series: 'poolfs_grpc_responses_total{code="14"}', values: 0+0x120}
+      - {series: 'poolfs_grpc_responses_total{code="5"}', values: 0+1x120}
       - {series: 'poolfs_mount_expired_hosts_total', values: 0+1x120}
       - {series: 'poolfs_build_info{version="1"}', values: 1+0x120}
       - {series: 'poolfs_build_info{version="2"}', values: 1+0x120}
@@ -27,6 +28,9 @@ tests:
       - {series: 'poolfs_server_replica_redundant{member="0", instance="a"}', values: 0+0x120}
       - {series: 'poolfs_server_replica_redundant{member="1", instance="a"}', values: 1+0x120}
       - {series: 'poolfs_server_replica_redundant{member="1", instance="retired"}', values: 0+0x120}
+      - {series: 'poolfs_server_replica_redundant{member="1", instance="b"}', values: 1+0x120}
+      - {series: 'poolfs_server_replica_redundant{member="2", instance="a"}', values: 1+0x120}
+      - {series: 'poolfs_server_replica_redundant{member="2", instance="cut-off"}', values: 0+0x120}
       - {series: 'poolfs_server_replica_partner_slow{member="0"}', values: 1+0x120}
       - {series: 'poolfs_server_replica_partner_slow{member="1"}', values: 0+0x120}
       - {series: 'poolfs_mount_server_round_trip_seconds{address="a", instance="1"}', values: 0.1+0x120}
@@ -45,6 +49,8 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, member: "0"}
             exp_annotations: {summary: Member 0 would not survive a further failure; see poolfs status}
+          - exp_labels: {severity: critical, member: "2"}
+            exp_annotations: {summary: Member 2 would not survive a further failure; see poolfs status}
       - alertname: PoolfsReplicaSlow
         eval_time: 2h
         exp_alerts:
@@ -69,7 +75,7 @@ tests:
         eval_time: 2h
         exp_alerts:
           - exp_labels: {severity: warning, resource: records}
-            exp_annotations: {summary: records are 96% used}
+            exp_annotations: {summary: records are 96% used in the pool or in one partition; see poolfs status}
       - alertname: PoolfsMountErrors
         eval_time: 2h
         exp_alerts:
@@ -80,6 +86,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, code: "507"}
             exp_annotations: {summary: HTTP requests fail with status 507}
+      - alertname: PoolfsGrpcErrors
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: warning, code: "8"}
+            exp_annotations:
+              summary: gRPC calls fail with status 8 (8 is RESOURCE_EXHAUSTED, 14 is UNAVAILABLE)
       - alertname: PoolfsHostExpired
         eval_time: 2h
         exp_alerts:

@@ -41,7 +41,8 @@ TEST(MonitoringTest, DashboardQueriesAreValid) {
 TEST(MonitoringTest, MetricsAndStatusShowTheEventsOfAllHosts) {
   const TestCluster cluster({.pool = "tcp"},
                             {.extra_arguments = {"--mount-option=--metrics-listen=127.0.0.1:0",
-                                                 "--mount-option=--http-listen=127.0.0.1:0"}});
+                                                 "--mount-option=--http-listen=127.0.0.1:0",
+                                                 "--mount-option=--grpc-listen=127.0.0.1:0"}});
   const auto find_url = [&](const char* pattern) {
     return wait_for_match([&] { return read_file(cluster.get_directory() / "host0.log"); },
                           pattern);
@@ -77,6 +78,9 @@ TEST(MonitoringTest, MetricsAndStatusShowTheEventsOfAllHosts) {
         << " is not in:\n"
         << metrics;
   }
+  // The alerts on rates need these series before the first error.
+  EXPECT_THAT(metrics, HasSubstr(R"(poolfs_http_responses_total{code="507",method="PUT"} 0)"));
+  EXPECT_THAT(metrics, HasSubstr(R"(poolfs_grpc_responses_total{code="8",method="Write"} 0)"));
   run_shell_checked(R"(curl -fsS --noproxy '*' "$1" | promtool check metrics)", {metrics_url});
   const std::string queries = read_file(get_monitoring_file("alerts.yml")) +
                               read_file(get_monitoring_file("dashboard.json"));

@@ -105,7 +105,8 @@ TEST_P(PartitionedClusterTest, CacheCreateAndStatusWarnOfATreeThatNeedsOneServer
   const std::filesystem::path mount = cluster.get_mount(0);
   const std::string pool = cluster.get_pool_location();
   EXPECT_EQ(run_poolfs({"cache", "create", mount / "team/new/cache"}).standard_error, "");
-  EXPECT_THAT(run_poolfs_checked({"status", pool}), testing::Not(HasSubstr("warning")));
+  EXPECT_THAT(run_poolfs_checked({"status", pool}),
+              testing::Not(HasSubstr("needs the same server")));
 
   for (int index = 0; index < 17; ++index)
     std::filesystem::create_directories(mount / "large" / std::to_string(index));

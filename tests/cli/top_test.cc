@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <csignal>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "fs/state/traffic_recorder.h"
@@ -240,6 +242,91 @@ TEST(TopCommandTest, ShowsTheRequestsAndErrorsOfAGateway) {
   })) << host;
   EXPECT_TRUE(is_row_of_process(host, gateway->get_pid())) << host;
   EXPECT_GT(host["requests_per_second"], host["errors_per_second"]);
+}
+
+TEST(TopCommandTest, CopyFileRangeCountsAsBytesOfTheHost) {
+  const TestCluster cluster(MountTransports{}, {.host_count = 1});
+  write_file(cluster.get_mount(0) / "source", std::string(size_t{1} << 20, 'x'));
+  // The next five seconds would otherwise include the bytes of the source.
+  ASSERT_TRUE(wait_until([&] {
+    const json hosts = load_report(cluster)["hosts"];
+    return hosts.size() == 1 && hosts[0]["bytes_per_second"] == 0;
+  }));
+  const std::jthread copier = repeat_in_thread([&] {
+    run_shell_checked(R"(cd "$1"; python3 -c 'import os
+os.copy_file_range(os.open("source", os.O_RDONLY), os.open("copy", os.O_WRONLY | os.O_CREAT), 1 << 20)')",
+                      {cluster.get_mount(0)});
+  });
+  EXPECT_TRUE(
+      wait_until([&] { return load_report(cluster)["hosts"][0]["bytes_per_second"] > 100'000; }));
+}
+
+TEST(TopCommandTest, RefusedLargeUploadIsAnErrorOfItsTree) {
+  const TestCluster cluster(MountTransports{}, {.host_count = 1, .size = "64M"});
+  run_poolfs_checked({"cache", "create", "--independent", cluster.get_mount(0) / "full"});
+  run_poolfs_checked(
+      {"cache", "create", "--independent", cluster.get_mount(0) / "small", "--max-size", "4M"});
+  const auto gateway =
+      spawn_poolfs({"gateway", cluster.get_pool_location(), "--http-listen", "127.0.0.1:0"});
+  const std::string url =
+      wait_for_match([&] { return gateway->read_standard_error(); }, R"((http://[0-9.:]+))");
+  const TemporaryDirectory directory;
+  const std::filesystem::path object = directory.get_path() / "object";
+  run_shell_checked(R"(truncate -s 100M "$1")", {object});
+  const std::jthread client = repeat_in_thread([&] {
+    for (const char* path : {"/full/entry", "/small/entry"})
+      run_shell(R"(curl -s --noproxy '*' -T "$1" "$2")", {object, url + path});
+  });
+  json trees;
+  EXPECT_TRUE(wait_until([&] {
+    trees = load_report(cluster)["trees"];
+    return trees[0]["errors_per_second"] > 0 && trees[1]["errors_per_second"] > 0;
+  })) << trees;
+}
+
+TEST(TopCommandTest, FullPartitionHasAWarningAndAMetric) {
+  const TestCluster cluster({.pool = "tcp"},
+                            {.host_count = 1,
+                             .server_count = 4,
+                             .is_partitioned = true,
+                             .extra_arguments = {"--mount-option=--metrics-listen=127.0.0.1:0"}});
+  // The reserved blocks of one file cannot leave its partition.
+  run_shell_checked(
+      R"(size=0; while fallocate -o ${size}K -l 512K "$1"; do size=$((size + 512)); done)",
+      {cluster.get_mount(0) / "file"});
+  const auto warnings = load_report(cluster)["warnings"].dump();
+  EXPECT_THAT(warnings, testing::ContainsRegex("data_blocks of partition [0-3] are [0-9]+% used"));
+  EXPECT_THAT(warnings, testing::Not(HasSubstr("data_blocks are")));
+
+  // A remote mount samples the space at its start, and then only every 20 s.
+  cluster.restart_host(0);
+  const auto read_log = [&] { return read_file(cluster.get_directory() / "host0.log"); };
+  wait_for_match(read_log, "(data_blocks of partition)");
+  const auto fetch_metrics = [&] {
+    return run_shell(R"(curl -fsS --noproxy '*' $(grep -o 'http://.*/metrics' "$1" | tail -n 1))",
+                     {cluster.get_directory() / "host0.log"})
+        .standard_output;
+  };
+  wait_for_match(fetch_metrics, R"(space_max_used_ratio\{resource="data_blocks"\} (0\.9|1))");
+}
+
+TEST(TopCommandTest, TopAndStatusWarnOfASlowServerWithoutReplica) {
+  const TestCluster cluster({.pool = "tcp"}, {.host_count = 1});
+  const std::jthread writer =
+      repeat_in_thread([&] { write_file(cluster.get_mount(0) / "file", "content"); });
+  const std::jthread staller = repeat_in_thread([&] {
+    kill(cluster.get_server_pid(), SIGSTOP);
+    std::this_thread::sleep_for(200ms);
+    kill(cluster.get_server_pid(), SIGCONT);
+  });
+  const std::string pool = cluster.get_pool_location();
+  const std::string warning =
+      fmt::format("warning: server {} is slow", pool.substr(std::strlen("tcp://")));
+  for (const char* command : {"top", "status"}) {
+    EXPECT_TRUE(wait_until([&] {
+      return run_poolfs_checked({command, pool}).find(warning) != std::string::npos;
+    })) << command;
+  }
 }
 
 }  // namespace

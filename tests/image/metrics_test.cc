@@ -106,7 +106,7 @@ TEST(SpaceWarningsTest, WarnsOncePerThresholdUntilUsageFalls) {
   for (const uint64_t used : {0, 91, 92, 93, 90, 93, 95, 99, 100, 50, 94}) {
     SpaceUsage space;
     space.records = {100, used};
-    for (const std::string& warning : warnings.update_usage(space)) {
+    for (const std::string& warning : warnings.update_usage({&space, 1})) {
       EXPECT_THAT(warning, HasSubstr(fmt::format("records are {}% used", used)));
       warned_at.push_back(used);
     }

@@ -14,6 +14,7 @@
 #include "format/superblock.h"
 #include "metrics/space_resources.h"
 #include "poolfs/admin.h"
+#include "tools/top/traffic_report.h"
 #include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
@@ -208,6 +209,14 @@ void print_text_status(const std::string& location, const PoolStatus& status) {
       status.active_level, upgraded_count, status.hosts.size());
 }
 
+// The rest of the status is valid without these warnings, so an error only omits them.
+void print_slow_server_warnings(const std::shared_ptr<Pool>& pool) {
+  const auto servers = top::load_latest_server_rows(pool);
+  if (!servers) return;
+  for (const std::string& warning : top::list_slow_server_warnings(*servers))
+    fmt::print("warning: {}\n", escape_control_characters(warning));
+}
+
 // Opens `pool` if it is null. Prints the replicas even if the pool is unreadable.
 Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
                           std::shared_ptr<Pool>& pool, CacheTreeTable& tree_table) {
@@ -236,6 +245,7 @@ Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
             needs_fixed_partition(pool, tree.root).value_or(false))
           fmt::print("{}", format_placement_warning(tree.label));
       }
+      if (is_remote && !is_replicated) print_slow_server_warnings(pool);
     }
     print_member_table(members);
   } else if (status) {

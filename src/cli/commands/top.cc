@@ -113,7 +113,11 @@ void print_report(const TopArguments& arguments, Result<TrafficReport>& report,
                                     const TrafficRow& row) { return row.traffic.*column; };
     for (auto* rows : {&report->servers, &report->hosts, &report->trees})
       std::ranges::stable_sort(*rows, std::greater(), get_sort_value);
-    std::ranges::copy(SpaceWarnings().update_usage(report->space), std::back_inserter(warnings));
+    if (members.empty())
+      std::ranges::copy(top::list_slow_server_warnings(report->servers),
+                        std::back_inserter(warnings));
+    std::ranges::copy(SpaceWarnings().update_usage(report->partition_spaces),
+                      std::back_inserter(warnings));
   } else {
     warnings.push_back("cannot read the pool: " + describe_error(report.error()));
   }

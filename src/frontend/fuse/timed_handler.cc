@@ -1,5 +1,7 @@
 #include "frontend/fuse/timed_handler.h"
 
+#include <cstring>
+
 namespace poolfs::fuse {
 namespace {
 
@@ -58,6 +60,17 @@ constexpr uint64_t get_recorded_opcode_mask() {
 constexpr uint64_t kRecordedOpcodeMask = get_recorded_opcode_mask();
 constexpr uint32_t kOpcodeLimit = std::bit_width(kRecordedOpcodeMask);
 
+// The bytes of content that a successful request has read and written. A copy does both.
+uint64_t get_content_size(uint32_t opcode, std::span<const std::byte> reply_buffer,
+                          size_t reply_size) {
+  if (opcode == FUSE_READ) return reply_size;
+  fuse_write_out result{};
+  if ((opcode != FUSE_WRITE && opcode != FUSE_COPY_FILE_RANGE) || reply_size != sizeof(result))
+    return 0;
+  std::memcpy(&result, reply_buffer.data(), sizeof(result));
+  return uint64_t{result.size} * (opcode == FUSE_WRITE ? 1 : 2);
+}
+
 }  // namespace
 
 std::vector<std::string> get_opcode_names() {
@@ -71,14 +84,14 @@ Reply TimedHandler::handle_request(Request& request) {
   using Clock = std::chrono::steady_clock;
   const bool is_timed = opcode < kOpcodeLimit && (kRecordedOpcodeMask >> opcode & 1) != 0;
   const Clock::time_point start_time = is_timed ? Clock::now() : Clock::time_point();
-  const size_t written_size = opcode == FUSE_WRITE ? request.payload.size() : 0;
   Reply reply = handler_.handle_request(request);
   if (is_timed) {
     const Clock::duration latency = Clock::now() - start_time;
     if (latencies_ != nullptr) latencies_->record_latency(opcode, latency);
     // The duration of SETLKW depends on the holder of the lock.
     if (opcode != FUSE_SETLKW) {
-      meter_.record_request(latency, opcode == FUSE_READ ? reply.value_or(0) : written_size,
+      meter_.record_request(latency,
+                            get_content_size(opcode, request.reply_buffer, reply.value_or(0)),
                             !reply && is_serious_error(reply.error().code));
     }
   }

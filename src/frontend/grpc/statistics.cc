@@ -11,6 +11,10 @@ std::vector<std::string> list_method_names() {
   return names;
 }
 
+bool is_serious_status(StatusCode code) {
+  return code == StatusCode::kResourceExhausted || code == StatusCode::kUnavailable;
+}
+
 }  // namespace
 
 Statistics::Statistics() : latencies_(list_method_names()) {}
@@ -22,9 +26,8 @@ void Statistics::record_call(size_t method_index, StatusCode code, const Call& c
   received_bytes_ += call.received_size;
   sent_bytes_ += call.sent_size;
   if (traffic_meter == nullptr) return;
-  traffic_meter->record_request(
-      duration, call.received_size + call.sent_size,
-      code == StatusCode::kResourceExhausted || code == StatusCode::kUnavailable);
+  traffic_meter->record_request(duration, call.received_size + call.sent_size,
+                                is_serious_status(code));
 }
 
 MetricSources Statistics::make_metric_sources() {
@@ -41,7 +44,9 @@ std::vector<MetricSample> Statistics::collect_samples() {
   const std::vector<std::string> names = list_method_names();
   for (size_t index = 0; index < names.size(); ++index) {
     for (size_t code = 0; code < kCodeCount; ++code) {
-      if (call_counts_[index][code] == 0) continue;
+      // An alert sees the first error only if the series exists before it.
+      if (call_counts_[index][code] == 0 && !is_serious_status(static_cast<StatusCode>(code)))
+        continue;
       samples.push_back({"responses_total",
                          "Calls by method and status code",
                          call_counts_[index][code],

@@ -46,6 +46,11 @@ std::vector<MetricSample> Statistics::collect_samples() {
       {"received_bytes_total", "Bytes of request bodies", received_bytes},
       {"served_bytes_total", "Sizes of the objects and ranges that GET requests found",
        response_bytes_}};
+  // An alert sees the first error only if the series exists before it.
+  for (size_t index = 0; index < kMethodNames.size(); ++index) {
+    for (const unsigned code : kSeriousStatuses)
+      response_counts_.try_emplace({static_cast<Method>(index), code});
+  }
   for (const auto& [key, count] : response_counts_) {
     samples.push_back({"responses_total",
                        "Responses by method and status code",

@@ -1,11 +1,23 @@
 #include "fs/cache_store/upload.h"
 
+#include "fs/mount_support.h"
+
 namespace poolfs {
 namespace {
 
 Result<uint64_t> load_free_size(const ObjectAccess& access) {
   const Usage blocks = TRY(access.file_system.get_space_usage(access.caller)).data_blocks;
   return (blocks.capacity - blocks.used) * kBlockSize;
+}
+
+Result<uint16_t> load_cache_tree(const ObjectAccess& access) {
+  return TRY(access.find_location(access.path.get_parent_depth())).directory.cache_tree;
+}
+
+// No transaction of the tree fails for a refused upload, so `poolfs top` would not name the tree.
+void record_refusal(const ObjectAccess& access, const Error& error) {
+  if (error.code != ENOSPC && error.code != EFBIG) return;
+  MountSupport::record_tree_error(access.file_system, load_cache_tree(access).value_or(0));
 }
 
 }  // namespace
@@ -19,8 +31,7 @@ Result<void> Upload::check_condition() const {
 
 Result<uint64_t> Upload::load_max_size(uint64_t size) {
   const ObjectAccess& access = file_.get_access();
-  const uint16_t tree =
-      TRY(access.find_location(access.path.get_parent_depth())).directory.cache_tree;
+  const uint16_t tree = TRY(load_cache_tree(access));
   if (TRY(access.file_system.can_evict_for_file(access.caller, tree, size))) return kMaxFileSize;
   const uint64_t max_size = file_.get_size() + TRY(load_free_size(access));
   if (size <= max_size) return max_size;
@@ -32,10 +43,14 @@ Result<uint64_t> Upload::load_max_size(uint64_t size) {
 
 Result<void> Upload::check_space(uint64_t size) {
   if (!needs_space_check(size)) return {};
-  if (!std::exchange(has_loaded_max_size_, true)) max_size_ = TRY(load_max_size(size));
-  if (size <= max_size_) return {};
-  return make_error(ENOSPC, "the object has at least {} bytes, and the pool has {} free", size,
-                    max_size_);
+  auto result = [&]() -> Result<void> {
+    if (!std::exchange(has_loaded_max_size_, true)) max_size_ = TRY(load_max_size(size));
+    if (size <= max_size_) return {};
+    return make_error(ENOSPC, "the object has at least {} bytes, and the pool has {} free", size,
+                      max_size_);
+  }();
+  if (!result) record_refusal(file_.get_access(), result.error());
+  return result;
 }
 
 Result<void> Upload::write_part(std::span<const std::byte> data) {

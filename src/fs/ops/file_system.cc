@@ -56,6 +56,18 @@ TrafficMeter& MountSupport::start_traffic_recording(FileSystem& file_system) {
   return file_system.volume_->get_traffic_recorder().start_recording();
 }
 
+void MountSupport::record_tree_error(FileSystem& file_system, uint16_t tree) {
+  Volume& volume = *file_system.volume_;
+  TrafficRecorder& recorder = volume.get_traffic_recorder();
+  if (tree == 0 || !recorder.is_recording()) return;
+  recorder.get_tree_meter(volume.get_tree_counters(), tree).record_request({}, 0, true);
+}
+
+Result<std::vector<SpaceUsage>> MountSupport::load_partition_spaces(FileSystem& file_system,
+                                                                    const Caller& caller) {
+  return file_system.volume_->run_with_connection(caller.stop_token, poolfs::load_partition_spaces);
+}
+
 Result<Usage> MountSupport::load_host_record_usage(FileSystem& file_system, const Caller& caller) {
   const auto hosts =
       TRY(file_system.volume_->run_with_connection(caller.stop_token, load_host_table));

@@ -62,6 +62,21 @@ std::optional<TrafficSummary> SummaryTracker::find_current_summary(uint64_t inca
   return position->second.summary;
 }
 
+std::optional<TrafficSummary> SummaryTracker::find_latest_summary(uint64_t incarnation) const {
+  const auto position = observations_.find(incarnation);
+  return position == observations_.end() ? std::nullopt : position->second.summary;
+}
+
+Result<std::vector<HostSummary>> load_latest_summaries(ReconnectingConnection& connection) {
+  SummaryTracker tracker;
+  std::vector<HostSummary> hosts = TRY(poll_hosts(connection, tracker));
+  for (HostSummary& host : hosts) {
+    if (host.record.state == HostState::kLive)
+      host.summary = tracker.find_latest_summary(host.record.incarnation);
+  }
+  return hosts;
+}
+
 Result<std::vector<HostSummary>> collect_summaries(ReconnectingConnection& connection) {
   SummaryTracker tracker;
   const auto is_awaited = [](const HostSummary& host) {

@@ -23,6 +23,7 @@ class SummaryTracker {
   // `summary` may be torn, or another incarnation's.
   void observe_summary(uint64_t incarnation, const TrafficSummary& summary);
   std::optional<TrafficSummary> find_current_summary(uint64_t incarnation) const;
+  std::optional<TrafficSummary> find_latest_summary(uint64_t incarnation) const;
 
  private:
   struct Observation {
@@ -36,5 +37,7 @@ class SummaryTracker {
 // Returns each host whose record is not free. Waits about 2 s for a current summary of each live
 // host, and leaves it empty for a host that has sent none after 5 s.
 Result<std::vector<HostSummary>> collect_summaries(ReconnectingConnection& connection);
+// The same without a wait. The summary of a paused host can be as old as the lease.
+Result<std::vector<HostSummary>> load_latest_summaries(ReconnectingConnection& connection);
 
 }  // namespace poolfs::top

@@ -8,6 +8,9 @@
 namespace poolfs::top {
 namespace {
 
+// Far above the round-trip time of the largest request on a local network.
+constexpr double kSlowServerP99Seconds = 0.1;
+
 // Returns one of `share_count` equal shares of `entry`.
 Traffic decode_entry(const TrafficEntry& entry, double share_count = 1) {
   return {entry.requests_per_second.decode() / share_count,
@@ -49,6 +52,13 @@ void add_member_entries(std::span<const TrafficEntry> entries,
   }
 }
 
+std::vector<std::string> list_server_names(Pool& pool) {
+  std::vector<std::string> names;
+  for (const ServerStatus& server : pool.get_server_statuses())
+    names.push_back(server.url.substr(kTcpScheme.size()));
+  return names;
+}
+
 }  // namespace
 
 TrafficReport aggregate_summaries(std::span<const HostSummary> hosts,
@@ -83,19 +93,34 @@ Result<TrafficReport> load_traffic_report(const std::shared_ptr<Pool>& pool) {
   const auto pool_context =
       TRY(attach_pool(TRY(isolate_replica_file(pool)), get_system_environment()));
   ReconnectingConnection connection(*pool_context);
-  const SpaceUsage space = TRY(load_space_usage(connection));
+  std::vector<SpaceUsage> partition_spaces = TRY(load_partition_spaces(connection));
   TreeIndexCache index_cache;
   const auto txn = std::make_unique<Transaction>(connection, std::nullopt);
   std::vector<CacheTreeStatus> trees;
   for (const CacheTree& tree : TRY(load_cache_trees(*txn, index_cache)))
     trees.push_back(tree.get_status());
   const std::vector<HostSummary> hosts = TRY(collect_summaries(connection));
-  std::vector<std::string> server_names;
-  for (const ServerStatus& server : pool->get_server_statuses())
-    server_names.push_back(server.url.substr(kTcpScheme.size()));
-  TrafficReport report = aggregate_summaries(hosts, server_names, trees);
-  report.space = space;
+  TrafficReport report = aggregate_summaries(hosts, list_server_names(*pool), trees);
+  report.partition_spaces = std::move(partition_spaces);
   return report;
+}
+
+Result<std::vector<TrafficRow>> load_latest_server_rows(const std::shared_ptr<Pool>& pool) {
+  const auto pool_context = TRY(attach_pool(pool, get_system_environment()));
+  ReconnectingConnection connection(*pool_context);
+  const std::vector<HostSummary> hosts = TRY(load_latest_summaries(connection));
+  return aggregate_summaries(hosts, list_server_names(*pool), {}).servers;
+}
+
+std::vector<std::string> list_slow_server_warnings(std::span<const TrafficRow> servers) {
+  std::vector<std::string> warnings;
+  for (const auto& [index, name, traffic] : servers) {
+    if (traffic.p99_seconds <= kSlowServerP99Seconds) continue;
+    warnings.push_back(
+        fmt::format("server {} is slow, and its P99 is {:.0f} ms for the median host", name,
+                    traffic.p99_seconds * 1e3));
+  }
+  return warnings;
 }
 
 }  // namespace poolfs::top

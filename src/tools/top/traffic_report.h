@@ -25,14 +25,18 @@ struct TrafficReport {
   std::vector<TrafficRow> hosts;
   std::vector<TrafficRow> trees;
   std::vector<HostSummary> silent_hosts;  // Those without a current summary.
-  SpaceUsage space;
+  std::vector<SpaceUsage> partition_spaces;
 };
 
-// `server_names` has an element for each member. Leaves `space` empty.
+// `server_names` has an element for each member. Leaves `partition_spaces` empty.
 TrafficReport aggregate_summaries(std::span<const HostSummary> hosts,
                                   std::span<const std::string> server_names,
                                   std::span<const CacheTreeStatus> trees);
 // Does not join the pool. Takes as long as collect_summaries().
 Result<TrafficReport> load_traffic_report(const std::shared_ptr<Pool>& pool);
+// TrafficReport::servers, from load_latest_summaries().
+Result<std::vector<TrafficRow>> load_latest_server_rows(const std::shared_ptr<Pool>& pool);
+// For a pool with one copy, whose servers have no partner that would report them.
+std::vector<std::string> list_slow_server_warnings(std::span<const TrafficRow> servers);
 
 }  // namespace poolfs::top
