@@ -179,7 +179,13 @@ Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const 
     return evicted;
   };
   Result<TreeUsage> evicted = evict_sample();
-  release_claim(tree, claim.get_usage());
+  const TreeUsage remainder = claim.get_usage();
+  release_claim(tree, remainder);
+  // The next report adds the remainder to the backlog, although other hosts may have written it.
+  if (report.stored_usage) {
+    backlogs_[tree.get_index()] =
+        (report.backlog - report.claim + remainder).clamp_counts({}, kUnlimitedUsage) - remainder;
+  }
   return evicted;
 }
 

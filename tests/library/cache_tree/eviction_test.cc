@@ -304,6 +304,28 @@ TEST_P(BackgroundEvictionTest, WriteIsNotDelayedForTheExcessOfAnotherHost) {
   EXPECT_GT(write_count, 0);
 }
 
+// Each round claims a part of the other host's excess, evicts one block, and releases the rest.
+TEST_P(BackgroundEvictionTest, WriteIsNotDelayedForAReleasedClaim) {
+  create_tree("cache", kPoolSize, /*is_independent=*/false);
+  const Usage blocks = REQUIRE(first_->get_space_usage({})).data_blocks;
+  const size_t file_count = (blocks.capacity * 97 / 100 - blocks.used) * kBlockSize / kEntrySize;
+  for (size_t index = 0; index < file_count; ++index)
+    REQUIRE(first_.write_file("cache/" + generate_name(), std::string(kEntrySize, 'x')));
+  run_maintenance();
+  host_ = pool_->join_mapped_host({.environment = &environment_});
+  std::atomic<size_t> published_count = 0;
+  environment_.set_hook([&] {
+    EXPECT_LT(measure_write_delay(), kMaxWriteDelay / 10);
+    run_in_other_thread([&] {
+      if (count_names("cache") > file_count) return;
+      publish_entries(host_, "cache", 1, kBlockSize);
+      ++published_count;
+    });
+  });
+  EXPECT_TRUE(wait_until([&] { return published_count > 8; }));
+  environment_.set_hook({});
+}
+
 TEST_P(BackgroundEvictionTest, StatusIncludesWhatIsStillToBeEvicted) {
   uint64_t max_size = 0;
   evict_excess(host_, [&] {
