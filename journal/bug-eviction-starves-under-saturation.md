@@ -70,8 +70,8 @@ Three phases of 5 s with the flood alternated with three without. The values are
 | Replicated, with a budget of 10% of the pool | 4.3, 4.6, 5.7 | 16.4, 17.2, 19.6 | 3.4 to 3.8 |
 | The flood goes to another pool on the same machine | 10.6, 5.9, 6.9 | 10.5, 8.0, 9.0 | 1.0 to 1.4 |
 
-The target was a ratio of 2, and it is missed. A full pool adds nothing any more, since a small budget gives the same ratio. The machine's load explains little, as the last row shows.
-So the remaining 10 to 20 ms arise in the servers that both hosts share. Small batches probably wait behind those of 1 MiB, in a server's threads and in its one log, but that was not profiled.
+The target was a ratio of 2, and it is missed. A full pool adds nothing any more, since a small budget gives the same ratio. The last row suggested that the machine's load explains little,
+and that small batches wait behind large ones in the servers. [A later profile](flood-latency.md) confirmed neither.
 
 `tests/regressions/servers/flood_throttles_other_hosts.py` tests the throttle on such a pool. Its first criterion, a median of 0.5 s, did not fail on 19255a7, whose medians were 5 to 267 ms in pools of up to 1 GiB.
 It now compares the p90 of PUTs with that of GETs, which are never throttled: 463 and 533 ms against 5 and 6 ms on 19255a7, and 12 and 18 ms against 4 and 5 ms now.

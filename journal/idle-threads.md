@@ -1,14 +1,16 @@
 # The threads of an idle mount
 
-**Goal, not met.** At most 16 threads in an idle daemon over `/dev/fuse`. A daemon of a replicated pool with an HTTP listener had 44, and now has 37, whatever the number of servers.
+**Goal, not met.** At most 16 threads in an idle daemon over `/dev/fuse`. A daemon of a replicated pool with an HTTP listener had 44, and now has 38, whatever the number of servers.
 
-| Threads | Job | Why each exists |
+| Threads | Names | Why each exists |
 |--:|---|---|
-| 11 | Calls on the daemon's own mount, notifications, and the inspection of callers | Each has its own descriptor table, and can wait for a request that needs another of them |
-| 6 | Requests, lock attempts, and closing directories | They are reserved for the time when no thread can be created |
-| 9 | The mount's periodic work, and its watch of the mount table | Most wait for the pool or the kernel, while others must act during that wait |
-| 5 | Heartbeat, monitor, reclaimer, evictor, and the poll of members | The same |
-| 6 | The main thread, HTTP, tokens, metrics, and two for the servers | |
+| 11 | `fuse-client`, `fuse-writeback`, `fuse-pages`, `fuse-evict`, two `fuse-node`, `fuse-invalidate`, `fuse-drop`, `fuse-handover`, `fuse-inspect`, `fuse-mount` | Each has its own descriptor table. `fuse-mount` holds the private mount, and the others can wait for a request that needs another of them |
+| 6 | Four `fuse-device`, `fuse-lock`, `fuse-closedir` | They are reserved for the time when no thread can be created |
+| 6 | `fuse-cleanup`, `fuse-update`, `fuse-mappings`, `fuse-flock`, `fuse-images`, `fuse-submounts` | Each can wait for the pool or the kernel, and has a duty with a time limit |
+| 4 | `fuse-signals`, `fuse-outage`, `fuse-waiters`, `fuse-unmount` | They must act while those wait |
+| 5 | `heartbeat`, `monitor`, `reclaimer`, `evictor`, `member-poll` | Each can wait for another server, or run without a pause |
+| 2 | `server-poll`, `poll-watchdog` | The second adds a worker when a silent server blocks the first |
+| 4 | The main thread, `http`, and the unnamed poller of tokens and sampler of metrics | A slow sample must not delay the revocation of a token |
 
 The clock's thread went into the heartbeat's, the two samplers of the metrics became one, and the polls of the servers share two threads.
 
@@ -22,5 +24,15 @@ None was built. The counts follow from the table.
 | Also start the first two rows on demand, except the four for requests | About 15 | At the thread limit, mappings cannot be written back, and pages cannot be dropped. The manual promises that they can, and `access/read_gives_eagain_at_thread_limit` sets the limit before the first mapping |
 | Start those threads at the first open, and end them after 10 s without a handle | About 20 | The same failure after an idle period, and about 17 thread starts in one request |
 
-The first two rows alone are 17 threads. So the goal needs a weaker promise for a daemon that cannot create threads, and that is likeliest on the very machines where the count matters.
+These smaller steps were examined by reading the code. Each saves one thread, and none was built.
+
+| Step | Why not |
+|---|---|
+| Start `fuse-images` at the first use of an image | The manual says that a mount notices a removal within 2 s. At the thread limit, it never would |
+| Run `fuse-images` in `fuse-cleanup` or the sampler | Its wait for the kernel's FORGET would stop their ticks, and their waits would break the 2 s |
+| Merge `fuse-unmount` and `fuse-submounts`, which poll the same file | The second waits for the pool, so an unmount during an outage would not end the daemon |
+| Run `fuse-signals` in the main thread | That thread is busy during the start and the exit, while requests are served. It would need a handover in both directions |
+| Let another thread's descriptor table hold the private mount | After the close, the link in `/proc` could lead to another file |
+
+The first two rows of the first table alone are 17 threads. So the goal needs a weaker promise for a daemon that cannot create threads, and that is likeliest on the very machines where the count matters.
 `poolfs gateway` has 9 to 11 threads, and suits a machine with many hosts.
