@@ -33,6 +33,9 @@ constexpr int64_t kMinClaimDivisor = 32;
 constexpr int64_t kMaxClaimDivisor = 16;
 constexpr uint32_t kMaxReportConflicts = 4;
 constexpr size_t kRemoteThreadCount = 8;
+// The write throttle keeps the excess below this multiple of the tolerated one. A larger excess has
+// another cause, such as a lowered budget.
+constexpr int64_t kMaxThrottledExcessRatio = 3;
 
 // Returns the part of `excess` that this host evicts next: at most `backlog`, plus 1 / `host_count`
 // of the excess, plus `min_part`.
@@ -310,12 +313,18 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     const auto failure = failed_eviction_counts_.find(tree.get_index());
     const bool may_be_evictable = is_scheduled && (failure == failed_eviction_counts_.end() ||
                                                    failure->second != eviction_count);
+    const TreeUsage tolerated_excess = compute_tolerated_excess(limit, capacity);
     if (may_be_evictable) {
       throttle_.set_excess(tree.get_index(),
                            {report.excess - report.claim, report.backlog - report.claim,
-                            compute_tolerated_excess(limit, capacity), host_count_});
+                            tolerated_excess, host_count_});
     }
-    const size_t thread_count = is_scheduled && volume_.is_remote() ? kRemoteThreadCount : 1;
+    // Parallel evictions delay this host's requests, which another host's flood must not cause.
+    const bool is_foreign_claim =
+        host_count_ > 1 && 2 * report.backlog.block_count < report.claim.block_count &&
+        report.excess.block_count <= kMaxThrottledExcessRatio * tolerated_excess.block_count;
+    const size_t thread_count =
+        is_scheduled && volume_.is_remote() && !is_foreign_claim ? kRemoteThreadCount : 1;
     const TreeUsage evicted = TRY(evict_claim(stop_token, tree, limit, report, thread_count));
     if (!retry_time) retry_time = later_time;
     if (evicted.file_count == 0) failed_eviction_counts_[tree.get_index()] = eviction_count;

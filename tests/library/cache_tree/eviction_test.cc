@@ -326,6 +326,22 @@ TEST_P(BackgroundEvictionTest, WriteIsNotDelayedForAReleasedClaim) {
   environment_.set_hook({});
 }
 
+TEST_P(BackgroundEvictionTest, OneThreadEvictsASmallExcessOfAnotherHost) {
+  constexpr size_t kMaxEntryCount = 8192;
+  create_pool({.size = 2 * kPoolSize, .format = {.max_entries = 4 * kMaxEntryCount}});
+  create_tree("cache", std::nullopt);
+  host_ = pool_->join_host({.environment = &environment_});
+  REQUIRE(host_->run_maintenance());  // Counts the hosts.
+  publish_entries(pool_->join_mapped_host(), "cache", kMaxEntryCount + 1000, kBlockSize);
+  create_tree("cache", kMaxEntryCount * kBlockSize);
+  std::set<pid_t> thread_ids;  // A thread that the evictor starts inherits its name.
+  environment_.set_hook([&] { thread_ids.insert(gettid()); });
+  publish_entries(host_, "cache", 1, kBlockSize);
+  EXPECT_TRUE(wait_until([&] { return count_names("cache") <= kMaxEntryCount + 100; }));
+  environment_.set_hook({});
+  EXPECT_EQ(thread_ids.size(), 1);
+}
+
 TEST_P(BackgroundEvictionTest, StatusIncludesWhatIsStillToBeEvicted) {
   uint64_t max_size = 0;
   evict_excess(host_, [&] {
