@@ -47,7 +47,7 @@ The status codes follow the comments of `remote_execution.proto`. These cases ha
 | `QueryWriteStatus` of an unknown upload | 0 bytes. Bazel's uploader takes any error but `UNIMPLEMENTED` as a failed query, and not as offset 0 |
 | An upload of an existing blob | Ends early only from 1 MiB on, so that a small upload takes no further round trip |
 | An upload without `finish_write` | `CANCELLED`. `OK` with 0 bytes is allowed, but looks like success |
-| A blob above half of the budget | `INVALID_ARGUMENT`, as for `max_cas_blob_size_bytes`, since a retry cannot succeed |
+| A blob above half of the budget | `INVALID_ARGUMENT`, as for `max_cas_blob_size_bytes`, since a retry cannot succeed. A [lower limit of a full pool](bug-grpc-full-pool-gives-invalid-argument.md) is `RESOURCE_EXHAUSTED` |
 | `GetCapabilities` | Checks no path in the pool, since Bazel fails the build after an error |
 | gzip of gRPC itself | Refused, so that only the bounded zstd decoder expands input |
 

@@ -1,4 +1,6 @@
 // Capabilities, ActionCache and ContentAddressableStorage.
+#include <future>
+
 #include "grpc_fixture.h"
 
 namespace poolfs::test {
@@ -174,6 +176,27 @@ TEST_F(GrpcCacheTest, EachItemOfABatchHasItsOwnStatus) {
   update.mutable_requests(0)->set_data(std::string(3 << 20, 'x'));
   EXPECT_EQ(client_->call_method<pb::BatchUpdateBlobsResponse>(rpc::kBatchUpdateBlobs, update).code,
             StatusCode::kInvalidArgument);
+}
+
+// Concurrent items would each hold a zstd window, and the small blob would be stored first.
+TEST_F(GrpcCacheTest, BatchThatExpandsBeyondTheLimitIsStoredSequentially) {
+  const std::array<std::string, 2> blobs = {std::string(32 << 20, '\0'), "small"};
+  const std::string large_path = get_blob_path(blobs[0]);
+  const std::string small_path = get_blob_path(blobs[1]);
+  pb::BatchUpdateBlobsRequest request;
+  request.set_instance_name("cache");
+  for (const std::string& blob : blobs) {
+    auto& item = *request.add_requests();
+    *item.mutable_digest() = compute_digest(blob);
+    item.set_data(compress_text(blob));
+    item.set_compressor(1);
+  }
+  auto reply = std::async(std::launch::async, [&] {
+    return client_->call_method<pb::BatchUpdateBlobsResponse>(rpc::kBatchUpdateBlobs, request);
+  });
+  EXPECT_TRUE(wait_until([&] { return other_.read_file(small_path).has_value(); }));
+  EXPECT_TRUE(other_.read_file(large_path).has_value());
+  EXPECT_THAT(list_codes(reply.get()), ElementsAre(0, 0));
 }
 
 TEST_F(GrpcCacheTest, GetTreeListsThePresentDirectoriesInPages) {

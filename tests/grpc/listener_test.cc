@@ -159,6 +159,15 @@ TEST_F(GrpcListenerTest, OutageIsUnavailableAndNoMiss) {
   EXPECT_TRUE(wait_until([&] { return client_->read_blob("blob")->data() == "blob"; }));
 }
 
+TEST_F(GrpcListenerTest, BenchRefusesAListOfUrls) {
+  start_gateway();
+  const ProcessResult result =
+      run_poolfs({"bench", fmt::format("{0}/cache/a,{0}/cache/a", url_), "--setup-only"});
+  EXPECT_NE(result.exit_status, 0);
+  EXPECT_THAT(result.standard_error, HasSubstr("pass each gRPC URL as a separate argument"));
+  EXPECT_THAT(REQUIRE(other_.list_names("cache")), testing::IsEmpty());
+}
+
 TEST(GrpcMountTest, LoadsTheLibraryOnlyForAListener) {
   const TestCluster cluster({}, {.host_count = 1});
   EXPECT_THAT(read_file(fmt::format("/proc/{}/maps", cluster.get_host_pid(0))),

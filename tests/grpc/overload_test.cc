@@ -40,5 +40,55 @@ TEST_F(GrpcFixture, OverloadRefusesTheExcessAsUnavailable) {
   stop_gateway();
 }
 
+TEST_F(GrpcFixture, UploadsSurviveAPauseOfTheServer) {
+  constexpr size_t kClientCount = 16;
+  constexpr size_t kUploadCount = 512;
+  FaultProxy proxy(server_->get_url());
+  gateway_ = spawn_poolfs({"gateway", proxy.get_url(), "--grpc-listen=127.0.0.1:0",
+                           "--http-max-queue-delay=1h", "--reconnect-timeout=5m"});
+  url_ = wait_for_log("Remote Execution API on (\\S+)\n");
+  const std::string blob = generate_content(1, size_t{4} << 20);
+  store_blob(blob);
+  std::vector<std::string> requests;
+  for (const auto& request :
+       GrpcClient::split_upload("cache/uploads/id/blobs/" + format_digest(blob), blob)) {
+    requests.push_back(request.SerializeAsString());
+  }
+  std::vector<GrpcClient> clients;
+  while (clients.size() < kClientCount) {
+    // With BDP probes, this traffic would grow the flow control windows of the connection.
+    EXPECT_EQ(clients.emplace_back(url_, rpc::ChannelOptions{.timeout = 5min})
+                  .write_blob(blob.substr(clients.size() + 1))
+                  .code,
+              StatusCode::kOk);
+  }
+  proxy.set_link_state(LinkState::kSilent);
+  std::vector<std::jthread> threads;
+  while (threads.size() < kUploadCount) {
+    threads.emplace_back([&, &client = clients[threads.size() % kClientCount]] {
+      const auto reply = client.call_stream<pb::WriteResponse>(rpc::kWrite, requests);
+      EXPECT_EQ(reply.code, StatusCode::kOk) << reply.message;
+    });
+  }
+  std::this_thread::sleep_for(2s);
+  proxy.set_link_state(LinkState::kConnected);
+  threads.clear();
+  clients.clear();
+  stop_gateway();
+}
+
+TEST_F(GrpcTest, FullPoolIsResourceExhaustedForABlobWithinTheBudget) {
+  REQUIRE(other_.make_directory("limited", 0777));
+  REQUIRE(other_.create_cache_tree("limited", {.max_size = 40 << 20}));
+  const std::string blob(18 << 20, 'b');
+  const Usage blocks = REQUIRE(other_->get_space_usage({})).data_blocks;
+  REQUIRE(other_.write_file(
+      "filler", std::string((blocks.capacity - blocks.used) * kBlockSize - (24 << 20), 'f')));
+  const auto reply = client_->write_blob(blob, "limited");
+  EXPECT_EQ(reply.code, StatusCode::kResourceExhausted) << reply.message;
+  EXPECT_EQ(client_->write_blob(std::string(21 << 20, 'b'), "limited").code,
+            StatusCode::kInvalidArgument);
+}
+
 }  // namespace
 }  // namespace poolfs::test

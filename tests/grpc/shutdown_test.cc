@@ -22,6 +22,12 @@ std::string encode_header(std::string_view name, std::string_view value) {
   return fmt::format("{}{:c}{}{:c}{}", '\0', name.size(), name, value.size(), value);
 }
 
+std::string encode_call_headers(std::string_view method) {
+  return encode_header(":method", "POST") + encode_header(":scheme", "http") +
+         encode_header(":path", method) + encode_header(":authority", "localhost") +
+         encode_header("content-type", "application/grpc") + encode_header("te", "trailers");
+}
+
 class GrpcShutdownTest : public GrpcFixture {
  protected:
   void SetUp() override {
@@ -33,11 +39,7 @@ class GrpcShutdownTest : public GrpcFixture {
   // An HTTP/2 client whose flow control windows exceed the blob, and which never reads.
   HttpClient start_stalled_download(const std::string& further_headers = {}) const {
     constexpr uint32_t kWindowSize = 1 << 30;
-    const std::string headers =
-        encode_header(":method", "POST") + encode_header(":scheme", "http") +
-        encode_header(":path", rpc::kRead) + encode_header(":authority", "localhost") +
-        encode_header("content-type", "application/grpc") + encode_header("te", "trailers") +
-        further_headers;
+    const std::string headers = encode_call_headers(rpc::kRead) + further_headers;
     const std::string message = request_.SerializeAsString();
     HttpClient client("http" + url_.substr(url_.find(':')));
     client.send_bytes("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" +
@@ -45,6 +47,16 @@ class GrpcShutdownTest : public GrpcFixture {
                       encode_frame(8, 0, 0, encode_number(kWindowSize)) +
                       encode_frame(1, 4, 1, headers) +
                       encode_frame(0, 1, 1, '\0' + encode_number(message.size()) + message));
+    return client;
+  }
+
+  // Opens `call_count` Reads on the streams 1, 3, and so on, and sends no request.
+  HttpClient open_calls(uint32_t call_count) const {
+    std::string frames = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + encode_frame(4, 0, 0, "");
+    for (uint32_t index = 0; index < call_count; ++index)
+      frames += encode_frame(1, 4, 2 * index + 1, encode_call_headers(rpc::kRead));
+    HttpClient client("http" + url_.substr(url_.find(':')));
+    client.send_bytes(frames);
     return client;
   }
 
@@ -92,6 +104,39 @@ TEST_F(GrpcShutdownTest, CancelsAStalledCallAfterTheIdleTimeout) {
   start_gateway("--http-idle-timeout=3s", "--access-log", log_path_);
   const HttpClient client = start_stalled_download();
   EXPECT_EQ(wait_for_logged_status(), "1");
+}
+
+TEST_F(GrpcShutdownTest, CancelsACallWithoutARequestAfterTheIdleTimeout) {
+  start_gateway("--http-idle-timeout=3s", "--access-log", log_path_);
+  const HttpClient client = open_calls(1);
+  EXPECT_EQ(wait_for_logged_status(), "1");
+}
+
+TEST_F(GrpcShutdownTest, ReceivesARequestForLongerThanTheIdleTimeout) {
+  start_gateway("--http-idle-timeout=6s", "--access-log", log_path_);
+  request_.set_resource_name("cache/blobs/" + format_digest("missing"));
+  const std::string message = request_.SerializeAsString();
+  HttpClient client = open_calls(1);
+  client.send_bytes(encode_frame(0, 0, 1, '\0' + encode_number(message.size())));
+  const auto end_time = std::chrono::steady_clock::now() + std::chrono::seconds(8);
+  for (const char byte : message) {
+    client.send_bytes(encode_frame(0, 0, 1, std::string(1, byte)));
+    if (std::chrono::steady_clock::now() < end_time)
+      std::this_thread::sleep_for(std::chrono::milliseconds(125));
+  }
+  EXPECT_EQ(wait_for_logged_status(), "5");
+}
+
+TEST_F(GrpcShutdownTest, SaturatedListenerClosesStalledConnections) {
+  start_gateway("--http-idle-timeout=1h", "--access-log", log_path_);
+  std::vector<HttpClient> clients;
+  // 1,100 calls exceed Server::kMaxCallCount.
+  while (clients.size() < 11) clients.push_back(open_calls(100));
+  // ThreadSanitizer can take a minute with this many threads.
+  ASSERT_TRUE(wait_until([&] { return !read_file(log_path_).empty(); }, kCommandTimeout));
+  EXPECT_EQ(wait_for_logged_status(), "1");
+  EXPECT_EQ(GrpcClient(url_, {.timeout = kCommandTimeout}).get_capabilities().code,
+            StatusCode::kOk);
 }
 
 TEST_F(GrpcShutdownTest, RefusesACallFromAWebPage) {

@@ -27,7 +27,7 @@ int __tsan_get_report_thread(const void* report, size_t index, int* thread, uint
 extern "C" const char* __tsan_default_suppressions() {
   return "race_top:_pipe2$\nrace_top:_socketpair$\nrace_top:_eventfd$\nrace_top:_epoll_create1$\n"
          "called_from_lib:libgrpc.so\ncalled_from_lib:libgrpc++.so\ncalled_from_lib:libgpr.so\n"
-         "race:libpoolfs-grpc.so\nrace:libgrpc\nrace:libgpr\nrace:libabsl_\n"
+         "race:libpoolfs-grpc.so\nrace:libgrpc\nrace:libgpr\nrace:libabsl_\nrace:libupb\n"
          "race:libcrypto.so\nrace:libssl.so\nrace:_dl_deallocate_tls";
 }
 

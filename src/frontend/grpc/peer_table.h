@@ -1,8 +1,10 @@
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <mutex>
 
+#include "common/os/file_descriptor.h"
 #include "common/result.h"
 #include "poolfs/types.h"
 
@@ -20,12 +22,18 @@ class PeerTable {
   // Returns false if the table is full, or if an open socket has that `name`.
   bool add_peer(const std::string& name, int socket, Result<Caller> caller);
   Result<Caller> find_caller(const std::string& name);
+  // Returns the time since the connection has last sent or received data, or the maximum if it has
+  // ended.
+  std::chrono::milliseconds get_idle_duration(const std::string& name);
+  void shut_down_socket(const std::string& name);
   // Ends every connection. The library would first wait for its client to read what is pending.
   void shut_down_sockets();
 
  private:
   struct Peer {
     bool is_open() const;
+    // The result is invalid once the library has closed the socket.
+    FileDescriptor duplicate_socket() const;
 
     int socket;
     uint64_t cookie;  // SO_COOKIE, which is never reused.

@@ -13,6 +13,11 @@ namespace poolfs::rpc {
 namespace {
 
 constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
+// While every worker has a call, this replaces the idle timeout.
+constexpr std::chrono::seconds kSaturatedIdleTimeout{5};
+// Traffic on a connection may belong to other calls, so it extends a wait only to this many idle
+// timeouts.
+constexpr int kMaxIdleTimeoutCount = 10;
 
 size_t get_max_connection_count(const http::Options& options) {
   // The mount and the HTTP listeners need descriptors too.
@@ -80,27 +85,27 @@ Result<std::optional<Listener>> Listener::open(const Options& grpc_options, http
                   std::move(remote_caller)};
 }
 
-Server::Server(Listener listener, FileSystem& file_system, Statistics& statistics,
-               std::unique_ptr<ServerTransport> transport)
+Server::Server(Listener listener, FileSystem& file_system, Statistics& statistics)
     : listener_(std::move(listener)),
       store_(file_system),
       statistics_(statistics),
-      transport_(std::move(transport)),
       peers_(get_max_connection_count(listener_.options)) {}
 
 Result<std::unique_ptr<Server>> Server::start(Listener listener, FileSystem& file_system,
                                               Statistics& statistics) {
-  TransportOptions options{.idle_timeout = listener.options.idle_timeout};
-  if (CertificateSource* source = listener.access->get_certificate_source()) {
+  std::unique_ptr<Server> server(new Server(std::move(listener), file_system, statistics));
+  TransportOptions options{
+      .idle_timeout = server->listener_.options.idle_timeout,
+      .should_keep_waiting = std::bind_front(&Server::should_keep_waiting, server.get())};
+  if (CertificateSource* source = server->listener_.access->get_certificate_source()) {
     options.get_key_pair = [source] {
       const std::shared_ptr<const Certificate> certificate = source->get_certificate();
       return KeyPair{certificate->chain, certificate->private_key};
     };
   }
-  auto transport = listener.module->start_server(std::move(options));
-  if (!transport) return make_error(EIO, "the gRPC library cannot serve {}", listener.url);
-  std::unique_ptr<Server> server(
-      new Server(std::move(listener), file_system, statistics, std::move(transport)));
+  server->transport_ = server->listener_.module->start_server(std::move(options));
+  if (!server->transport_)
+    return make_error(EIO, "the gRPC library cannot serve {}", server->listener_.url);
   {
     const std::lock_guard lock(server->worker_mutex_);
     TRY(server->start_worker());
@@ -112,9 +117,11 @@ Result<std::unique_ptr<Server>> Server::start(Listener listener, FileSystem& fil
 }
 
 Server::~Server() {
+  if (!transport_) return;
   stop_accepting();
-  stop_source_.request_stop();
+  // In this order, the client of an interrupted call gets UNAVAILABLE from its own library.
   peers_.shut_down_sockets();
+  stop_source_.request_stop();
   drainer_.join();
   workers_.stop_threads();
 }
@@ -181,6 +188,25 @@ void Server::run_worker() {
   }
 }
 
+bool Server::is_saturated() {
+  const std::lock_guard lock(worker_mutex_);
+  return idle_worker_count_ == 0 && worker_count_ == kMaxCallCount;
+}
+
+// The library reports only whole messages, so the connection's traffic stands for partial ones.
+bool Server::should_keep_waiting(const ServerCall& call, std::chrono::seconds wait_duration) {
+  const std::string peer_name = call.get_peer_name();
+  const auto idle_duration =
+      std::min<std::chrono::milliseconds>(wait_duration, peers_.get_idle_duration(peer_name));
+  const auto idle_timeout = listener_.options.idle_timeout;
+  if (!is_saturated())
+    return idle_duration < idle_timeout && wait_duration / kMaxIdleTimeoutCount < idle_timeout;
+  if (idle_duration < kSaturatedIdleTimeout) return wait_duration < idle_timeout;
+  // A cancellation would wait for the pending write, and would leave the connection's queued calls.
+  peers_.shut_down_socket(peer_name);
+  return false;
+}
+
 void Server::serve_call(ServerCall& transport_call) {
   const auto start_time = std::chrono::steady_clock::now();
   const Method* method = std::ranges::find(kMethods, transport_call.get_method(), &Method::path);
@@ -191,6 +217,9 @@ void Server::serve_call(ServerCall& transport_call) {
             is_known ? method->mode : AccessMode::kRead);
   Result<std::string> response =
       caller.and_then([&](const Caller&) { return call_method(method, transport_call, call); });
+  // An aborted call has one status, whether it was waiting for its client or for the pool.
+  if (!response && stop_source_.stop_requested())
+    response = make_error(ECONNABORTED, "the listener has stopped");
   const Status status = response ? Status() : convert_to_status(response.error());
   if (response) call.sent_size += response->size();
   const auto duration = std::chrono::steady_clock::now() - start_time;

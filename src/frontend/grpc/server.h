@@ -53,19 +53,20 @@ class Server {
   static constexpr size_t kChangeSlotCount = 32;
   static constexpr size_t kMaxIdleWorkerCount = 64;
 
-  Server(Listener listener, FileSystem& file_system, Statistics& statistics,
-         std::unique_ptr<ServerTransport> transport);
+  Server(Listener listener, FileSystem& file_system, Statistics& statistics);
 
   void accept_connections();
   void add_connection(FileDescriptor socket);
   Result<void> start_worker();
   void run_worker();
   void serve_call(ServerCall& transport_call);
+  bool is_saturated();
+  bool should_keep_waiting(const ServerCall& call, std::chrono::seconds wait_duration);
 
   Listener listener_;
   const CacheStore store_;
   Statistics& statistics_;
-  const std::unique_ptr<ServerTransport> transport_;
+  std::unique_ptr<ServerTransport> transport_;  // Null only if start() fails.
   PeerTable peers_;
   AdmissionQueue read_queue_{kReadSlotCount, statistics_.queued_count,
                              listener_.options.max_queue_delay};

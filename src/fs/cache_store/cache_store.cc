@@ -4,6 +4,18 @@
 
 namespace poolfs {
 
+Result<uint64_t> CacheStore::get_max_object_size(const Caller& caller,
+                                                 const ObjectPath& path) const {
+  const ObjectAccess access{file_system_, caller, path};
+  const uint16_t index = TRY(access.find_location(path.get_parent_depth())).directory.cache_tree;
+  const uint64_t capacity =
+      TRY(file_system_.get_space_usage(caller)).data_blocks.capacity * kBlockSize;
+  for (const CacheTreeStatus& tree : TRY(file_system_.get_cache_trees(caller))) {
+    if (tree.index == index && tree.max_size != 0) return std::min(tree.max_size, capacity) / 2;
+  }
+  return capacity;
+}
+
 Result<void> CacheStore::remove_object(const Caller& caller, const ObjectPath& path,
                                        PublishCondition condition) const {
   Result<void> result = make_error(ENOENT);

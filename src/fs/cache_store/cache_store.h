@@ -38,6 +38,8 @@ class CacheStore {
                       const UploadOptions& options = {}) const {
     return {{file_system_, caller, std::move(path)}, options};
   }
+  // Returns the size above which an upload to `path` fails however much of the pool is free.
+  Result<uint64_t> get_max_object_size(const Caller& caller, const ObjectPath& path) const;
   // Fails with EISDIR for a directory. Only `condition.allows_existing` matters.
   Result<void> remove_object(const Caller& caller, const ObjectPath& path,
                              PublishCondition condition = {}) const;

@@ -157,6 +157,11 @@ Result<std::unique_ptr<Target>> make_target(const std::string& location, const W
   if (workload.fill_percent != 0) {
     return make_error(EINVAL, "--fill needs a directory, not {}; use --working-set", location);
   }
+  if (is_grpc && location.find(',') != std::string::npos) {
+    return make_error(
+        EINVAL, "{}: only HTTP URLs can form a list; pass each gRPC URL as a separate argument",
+        location);
+  }
   if (is_grpc) return std::make_unique<GrpcTarget>(location, workload.http_token);
   std::vector<http::ClientConnection> shards;
   std::istringstream urls(location);

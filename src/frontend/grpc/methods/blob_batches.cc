@@ -21,11 +21,20 @@ Result<void> add_batch_size(uint64_t size, uint64_t& total_size) {
   return {};
 }
 
+// Sums the sizes of the valid `digests`, which are those of the decompressed blobs.
+bool exceeds_batch_size(std::span<const std::string_view> digests, int64_t function) {
+  uint64_t total_size = 0;
+  return std::ranges::any_of(digests, [&](std::string_view message) {
+    const Result<Digest> digest = parse_digest(message, function);
+    return digest && !add_batch_size(digest->size, total_size);
+  });
+}
+
 // `serve_item(index, response)` gives the status of one response, and may add other fields.
-Result<std::string> serve_batch(const Instance& instance, std::span<const std::string_view> digests,
+Result<std::string> serve_batch(size_t thread_count, std::span<const std::string_view> digests,
                                 Field status_field, const auto& serve_item) {
   std::vector<MessageWriter> responses(digests.size());
-  TRY(run_parallel_tasks(digests.size(), instance.get_thread_count(), [&](size_t index) {
+  TRY(run_parallel_tasks(digests.size(), thread_count, [&](size_t index) {
     const Result<void> result = serve_item(index, responses[index]);
     MessageWriter status;
     if (!result) {
@@ -82,9 +91,12 @@ Result<std::string> batch_update_blobs(Call& call) {
     TRY(add_batch_size(item.get_bytes(kBatchItemData).size(), total_size));
   }
   const int64_t function = request.get_integer(kBatchUpdateDigestFunction);
-  return serve_batch(instance, digests, kBatchUpdateItemStatus, [&](size_t index, MessageWriter&) {
-    return store_item(instance, items[index], function);
-  });
+  // Each concurrent item holds a zstd window, which its decompressed size bounds.
+  const size_t thread_count =
+      exceeds_batch_size(digests, function) ? 1 : instance.get_thread_count();
+  return serve_batch(
+      thread_count, digests, kBatchUpdateItemStatus,
+      [&](size_t index, MessageWriter&) { return store_item(instance, items[index], function); });
 }
 
 Result<std::string> batch_read_blobs(Call& call) {
@@ -112,7 +124,7 @@ Result<std::string> batch_read_blobs(Call& call) {
     response.add_bytes(kBatchItemData, data);
     return {};
   };
-  return serve_batch(instance, messages, kBatchReadItemStatus, read_item);
+  return serve_batch(instance.get_thread_count(), messages, kBatchReadItemStatus, read_item);
 }
 
 }  // namespace poolfs::rpc

@@ -5,34 +5,20 @@
 
 namespace poolfs::rpc {
 
-// An upload whose content must have the size, and the hash in the request's path.
+// An upload whose content must have the size, and the hash in the request's path. It fails with
+// EFBIG only if a retry cannot succeed.
 class BlobUpload {
  public:
-  BlobUpload(CacheRequest request, uint64_t size, bool is_compressed)
-      : upload_(std::move(request), size, {}), size_(size) {
-    if (is_compressed) decompressor_.emplace(size);
-  }
+  BlobUpload(CacheRequest request, uint64_t size, bool is_compressed);
 
-  Result<void> append_data(std::string_view data) {
-    const auto append_content = [this](std::span<const std::byte> content) -> Result<void> {
-      if (content.size() > size_ - content_size_)
-        return make_error(EINVAL, "the data exceeds the digest's size, {}", size_);
-      content_size_ += content.size();
-      return upload_.append_data(content);
-    };
-    TRY(upload_.check_space(size_));
-    return decompressor_ ? decompressor_->decompress_part(data, append_content)
-                         : append_content(std::as_bytes(std::span(data)));
-  }
-
-  Result<void> commit_object() {
-    if (decompressor_) TRY(decompressor_->check_end());
-    if (content_size_ == size_) return upload_.commit_object();
-    return make_error(EINVAL, "the data has {} bytes, and the digest's size is {}", content_size_,
-                      size_);
-  }
+  Result<void> append_data(std::string_view data);
+  Result<void> commit_object();
 
  private:
+  Result<void> append_content(std::span<const std::byte> content);
+  Result<void> convert_size_error(Result<void> result) const;
+
+  const CacheRequest request_;
   BufferedUpload upload_;
   const uint64_t size_;
   uint64_t content_size_ = 0;

@@ -132,7 +132,7 @@ Result<std::optional<MessageReader>> Call::read_next_request() {
 
 Result<MessageReader> Call::read_request() {
   const std::optional<MessageReader> request = TRY(read_next_request());
-  if (!request) return make_error(EINVAL, "the call has ended without a request");
+  if (!request) return make_error(ECONNABORTED, "the call has ended without a request");
   return *request;
 }
 

@@ -37,8 +37,7 @@ struct Status {
 inline constexpr size_t kMaxRequestSize = size_t{4} << 20;
 inline constexpr size_t kMaxResponseSize = size_t{16} << 20;
 
-// Used by one thread, which must call finish_call(). A wait for the client cancels the call after
-// the idle timeout.
+// Used by one thread, which must call finish_call().
 class ServerCall {
  public:
   virtual ~ServerCall() = default;
@@ -63,7 +62,9 @@ struct KeyPair {
 };
 
 struct TransportOptions {
-  std::chrono::milliseconds idle_timeout{};
+  std::chrono::milliseconds idle_timeout{};  // Of a connection without calls.
+  // Called by a call's thread after each second of a wait for the client. False cancels the call.
+  std::function<bool(const ServerCall&, std::chrono::seconds wait_duration)> should_keep_waiting{};
   // Called for each connection. Empty serves without TLS.
   std::function<KeyPair()> get_key_pair{};
 };

@@ -13,8 +13,8 @@
 namespace poolfs::rpc {
 namespace {
 
-// Near this limit, the library shrinks its flow control windows, and then cancels calls.
-constexpr size_t kMaxReceiveMemory = size_t{256} << 20;
+// Near this limit, the library cancels calls. It has one request for each of 1,024 calls.
+constexpr size_t kMaxReceiveMemory = 1024 * kMaxRequestSize;
 constexpr int kMaxStreamsPerConnection = 128;
 constexpr int kHandshakeTimeoutMilliseconds = 20'000;
 
@@ -76,8 +76,8 @@ class LibraryCall final : public ServerCall {
  public:
   // `accept_queue` gets this object as the tag.
   LibraryCall(grpc::AsyncGenericService& service, grpc::ServerCompletionQueue& accept_queue,
-              std::chrono::milliseconds idle_timeout)
-      : idle_timeout_(idle_timeout) {
+              const TransportOptions& options)
+      : options_(options) {
     service.RequestCall(&context_, &stream_, &queue_, &accept_queue, this);
   }
   ~LibraryCall() override { drain_queue(queue_); }
@@ -124,15 +124,19 @@ class LibraryCall final : public ServerCall {
   bool wait_for_operation() {
     void* tag = nullptr;
     bool is_ok = false;
-    const gpr_timespec deadline = gpr_time_add(
-        gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_millis(idle_timeout_.count(), GPR_TIMESPAN));
-    if (queue_.AsyncNext(&tag, &is_ok, deadline) == grpc::CompletionQueue::GOT_EVENT) return is_ok;
+    std::chrono::seconds wait_duration{};
+    do {
+      const gpr_timespec deadline =
+          gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_seconds(1, GPR_TIMESPAN));
+      if (queue_.AsyncNext(&tag, &is_ok, deadline) == grpc::CompletionQueue::GOT_EVENT)
+        return is_ok;
+    } while (options_.should_keep_waiting(*this, ++wait_duration));
     context_.TryCancel();
     queue_.Next(&tag, &is_ok);
     return false;
   }
 
-  const std::chrono::milliseconds idle_timeout_;
+  const TransportOptions& options_;
   grpc::CompletionQueue queue_;
   grpc::GenericServerContext context_;
   grpc::GenericServerAsyncReaderWriter stream_{&context_};
@@ -141,9 +145,9 @@ class LibraryCall final : public ServerCall {
 class LibraryServer final : public ServerTransport {
  public:
   explicit LibraryServer(TransportOptions options)
-      : idle_timeout_(options.idle_timeout),
-        credentials_(options.get_key_pair
-                         ? std::make_shared<ReloadingCredentials>(std::move(options.get_key_pair))
+      : options_(std::move(options)),
+        credentials_(options_.get_key_pair
+                         ? std::make_shared<ReloadingCredentials>(options_.get_key_pair)
                          : grpc::InsecureServerCredentials()) {
     grpc::ServerBuilder builder;
     acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
@@ -157,10 +161,14 @@ class LibraryServer final : public ServerTransport {
     builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
     builder.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, kMaxStreamsPerConnection);
     builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, kHandshakeTimeoutMilliseconds);
-    builder.AddChannelArgument(GRPC_ARG_MAX_CONNECTION_IDLE_MS,
-                               static_cast<int>(std::min<int64_t>(idle_timeout_.count(), INT_MAX)));
+    builder.AddChannelArgument(
+        GRPC_ARG_MAX_CONNECTION_IDLE_MS,
+        static_cast<int>(std::min<int64_t>(options_.idle_timeout.count(), INT_MAX)));
     // By default, the library disconnects a client that has --grpc_keepalive_time below 5 minutes.
     builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+    // Keeps the flow control windows at 64 KiB, plus the message that a call is reading. The probe
+    // would grow them to megabytes, which each call buffers while it waits for the pool.
+    builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
     builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
     server_ = builder.BuildAndStart();
   }
@@ -193,7 +201,7 @@ class LibraryServer final : public ServerTransport {
 
   // Each waiting thread adds one request, and takes whichever request completes.
   std::unique_ptr<ServerCall> accept_call() override {
-    void* tag = new LibraryCall(service_, *accept_queue_, idle_timeout_);
+    void* tag = new LibraryCall(service_, *accept_queue_, options_);
     bool is_ok = false;
     accept_queue_->Next(&tag, &is_ok);
     std::unique_ptr<ServerCall> call(static_cast<LibraryCall*>(tag));
@@ -203,7 +211,7 @@ class LibraryServer final : public ServerTransport {
   void shut_down() override { server_->Shutdown(); }
 
  private:
-  const std::chrono::milliseconds idle_timeout_;
+  const TransportOptions options_;
   const std::shared_ptr<grpc::ServerCredentials> credentials_;
   grpc::AsyncGenericService service_;
   std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
