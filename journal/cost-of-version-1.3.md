@@ -31,3 +31,22 @@ b4ad618d, which has the later fixes too, ran in the same way:
 | Three replicated members, HTTP | 26,133, 26,705, 26,058 | 30,778, 30,784, 31,372 |
 
 The cause of the 3% was not isolated. The candidates are the indirect call of the compiled driver, `CacheStore`, and the `ETag` of each response.
+
+## With partitions, gRPC, tokens and the new listener
+
+8 hosts, small objects, a budget of 256 MiB, three alternating runs of 3 s on a quiet machine. The figures are thousands of operations/s, and no pool is partitioned.
+
+| | Clients of each host | 19255a7 | eb3161a0 |
+|---|--:|--:|--:|
+| Mapped, mount | 4 | 36.3 to 42.5 | 38.5 to 42.9 |
+| Mapped, HTTP | 4 | 384 to 399 | 395 to 422 |
+| | 16 | 325 to 354 | 345 to 377 |
+| One server, mount | 4 | 15.8 to 16.3 | 14.9 to 19.5 |
+| One server, HTTP | 4 | 69 to 73 | 74 to 88 |
+| | 16 | 65 to 67 | 77 to 80 |
+| Three replicated members, mount | 4 | 7.3 to 8.7 | 9.0 to 10.6 |
+| Three replicated members, HTTP | 4 | 24.9 to 26.2 | 33.0 to 35.6 |
+| | 16 | 28.7 to 30.4 | 32.9 to 36.3 |
+
+An earlier run of this comparison, at 485d47f3, had only 168 to 173 in the second row. The listener's own measurements, of CPU time on a loaded machine, had shown a gain.
+One epoll instance woke arbitrary threads on other CPUs, which only an idle machine reveals. Since 9a9ebafa, a busy connection has its own thread.

@@ -63,3 +63,12 @@ which compares everything. A directed test truncates a file by a stale name, wit
 The plan left this word in partition 0, since no HTTP request needs it. But a mount loads it with every `stat` of a directory, to learn of renames, and ccache calls that twice for each store.
 A trace of `poolfs bench --pattern ccache` showed 3.65 batches for that request against 1, and each needed the same server. Every partition now has the word, and a rename of a directory writes all of them.
 That rename therefore needs every partition, and takes about 4 requests to each.
+
+## Defects that the seeds did not catch
+
+Two of the four defect patches survived the random seeds: each needs another host's change between two particular accesses.
+`PartitionTransactionTest` now pauses one commit over two words at every access, and catches them.
+
+The older patch `r11-abandoned-commit-is-not-resolved` stopped failing `OutagePointTest` in the same period, and I have not found the change that caused that.
+With the patch, only the case `CreateUnnamedFile` behaves differently: it does not end. The patch now names a direct test of two words in two partitions,
+so no test shows any more that this defect is detected in a pool with one partition.

@@ -38,6 +38,16 @@ it would take two round trips instead of one, and so would each read of it.
 A read from another partition cannot share a batch with the comparison of its inode, since the parts have no order. `PartitionSpaceTest` shows the wrong bytes,
 with a valid checksum, when a defect patch merges the two batches.
 
+## What a tester found
+
+| Find | Cause | Fix |
+|---|---|---|
+| Eight refused `fallocate` calls emptied a cache | I had removed the limit of half a partition for a file in a tree, but reserved blocks still need it | A longer range gets only the space that is free |
+| Appends gave ENOSPC at 38% use | A file with reserved blocks had filled the partition, in which another file needed an extent node | Such a file leaves a sixteenth of an overfull partition |
+| 9 of 1,239 large uploads gave 507 beside evictable entries, and so did `fallocate` | An operation evicted only entries whose inode was in the partition that it needed | Every entry that is large enough to have rotated counts too. 0 of 1,103 gave 507 afterwards |
+
+All three follow from the choice that some blocks cannot move. If that limit hurts users, loans must learn to gather blocks from several partitions.
+
 ## Results
 
 Three partitions, 6 hosts, one run each:
@@ -52,4 +62,14 @@ Three partitions, 6 hosts, one run each:
 
 The last row is the limit of one directory's names, which cannot move. I have not explained why its first figure fell; the directories' partitions differ between runs.
 In the row before it, the pool has under 6,000 records. I believe that the emergency reserves and removal logs, which every worker has in every partition, make the difference, but have not counted them.
-The speed of large files against a striped pool is not measured yet.
+
+`bench/large-files` on a quiet machine, four servers over loopback, three runs, in MB/s:
+
+| | Write | Read | 8 reads at once |
+|---|--:|--:|--:|
+| Stripes | 706 to 827 | 1,116 to 1,148 | 5,199 to 5,638 |
+| Partitions | 735 to 832 | 1,186 to 1,377 | 5,354 to 5,530 |
+| Stripes, two copies | 395 to 414 | 956 to 965 | 4,621 to 5,004 |
+| Partitions, two copies | **333 to 340** | 1,142 to 1,167 | 4,736 to 5,600 |
+
+So writing with two copies is a sixth slower than on stripes. My guess is the cleanup of the commit in two partitions, which is still synchronous.

@@ -67,3 +67,15 @@ Four hosts with four clients each, small objects in one directory, 8 members as 
 | Mounts, two copies | 12,300; 9,100 | 6.5; 1.10 |
 
 Mounts are slower here, since most of their renames [change two partitions](partition-commit.md), and no server is saturated.
+
+`bench/partition-scaling` then ran three times on a quiet machine, at 485d47f3, with one core for each server. The listener of that commit limited the HTTP rows.
+
+| Thousands of operations/s | Stripes | Partitions | Separate pools |
+|---|--:|--:|--:|
+| HTTP, 1 server | | | 43 to 47 |
+| HTTP, 2 servers | | 58 to 63 | |
+| HTTP, 4 servers | 45 to 50 | 76 to 82 | 66 to 79 |
+| Mounts, 8 servers | 8.7 to 9.5 | 15.4 to 16.4 | |
+| Mounts, 8 servers, ccache's pattern | 2.0 to 2.2 | 4.0 to 4.2 | |
+
+So partitions reach the rate of separate pools, against a gate of 90%. Through mounts, the busiest server has 1.05 to 1.18 times the mean CPU time, instead of 6.4 to 7.2.

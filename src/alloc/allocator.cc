@@ -53,6 +53,15 @@ Result<bool> Allocator::select_overflow_partition() {
   return true;
 }
 
+Result<void> Allocator::require_headroom(PartitionIndex partition) {
+  if (keeps_surplus_ || !balance_.has_only_headroom(partition)) return {};
+  // run() repeats the body with a current estimate.
+  can_overflow_ = true;
+  if (overflow_partition_) get_partition(partition).is_exhausted_[Heap::kData] = true;
+  return make_error(ENOSPC, "partition {} has no free data block for a file with reserved blocks",
+                    to_integer(partition));
+}
+
 Result<bool> Allocator::prepare_retry(const Error& error) {
   if (error.retry_reason != RetryReason::kReservationEmpty)
     return error.code == ENOSPC ? select_overflow_partition() : false;

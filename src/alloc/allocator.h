@@ -48,6 +48,9 @@ class Allocator {
     return overflow_partition_.value_or(balance_.select_inode_partition(preferred));
   }
 
+  // For file data that must be in `partition`. Fails with ENOSPC if only its headroom is left.
+  Result<void> require_headroom(PartitionIndex partition);
+
   static Heap get_record_heap(size_t size) { return PartitionAllocator::get_record_heap(size); }
   // The units go to the reservation in their own partition.
   Result<void> free_range(Heap heap, uint64_t first_unit, uint64_t count);

@@ -44,6 +44,12 @@ PartitionIndex PartitionBalance::select_inode_partition(PartitionIndex preferred
   return entries_.overfull.contains(preferred) ? entries_.alternative : preferred;
 }
 
+bool PartitionBalance::has_only_headroom(PartitionIndex partition) const {
+  return blocks_.overfull.contains(partition) &&
+         compute_heap_fullness(usages_[to_integer(partition)][Heap::kData]) >
+             1 - 1.0 / kHeadroomDivisor;
+}
+
 void PartitionBalance::record_refill(PartitionIndex partition, const PerHeap<Usage>& usage) {
   const bool has_changed =
       usages_.empty() || std::ranges::any_of(kHeaps, [&](Heap heap) {

@@ -8,6 +8,9 @@
 
 namespace poolfs {
 
+// Reserved blocks leave 1 / kHeadroomDivisor of an overfull partition free.
+inline constexpr uint64_t kHeadroomDivisor = 16;
+
 using PartitionUsages = std::vector<PerHeap<Usage>>;
 
 // The greatest fraction in use of any heap, or of the table.
@@ -22,6 +25,8 @@ class PartitionBalance {
     return blocks_.overfull.contains(preferred) ? blocks_.alternative : preferred;
   }
   PartitionIndex select_inode_partition(PartitionIndex preferred) const;
+  // True if `partition` is overfull, and its last blocks should remain for names and extent nodes.
+  bool has_only_headroom(PartitionIndex partition) const;
 
   // Each refill loads the usage of its own partition anyway.
   void record_refill(PartitionIndex partition, const PerHeap<Usage>& usage);

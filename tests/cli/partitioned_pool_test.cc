@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "support/test_cluster.h"
 #include "support/test_pool.h"
@@ -105,8 +106,10 @@ TEST_P(PartitionedClusterTest, CacheCreateAndStatusWarnOfATreeThatNeedsOneServer
   const std::filesystem::path mount = cluster.get_mount(0);
   const std::string pool = cluster.get_pool_location();
   EXPECT_EQ(run_poolfs({"cache", "create", mount / "team/new/cache"}).standard_error, "");
-  EXPECT_THAT(run_poolfs_checked({"status", pool}),
-              testing::Not(HasSubstr("needs the same server")));
+  // A loaded machine can make a server slow.
+  EXPECT_THAT(std::regex_replace(run_poolfs_checked({"status", pool}),
+                                 std::regex("warning: server \\S+ is slow"), ""),
+              testing::Not(HasSubstr("warning")));
 
   for (int index = 0; index < 17; ++index)
     std::filesystem::create_directories(mount / "large" / std::to_string(index));

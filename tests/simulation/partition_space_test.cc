@@ -143,6 +143,43 @@ TEST_F(PartitionSpaceTest, ReservedRangeOfRotatedFileIsWritableOnFullPool) {
   expect_parts("file", kMaxAtomicWriteSize, kSize + kMaxAtomicWriteSize);
 }
 
+TEST_F(PartitionSpaceTest, FileWithReservedBlocksLeavesRoomForExtentNodes) {
+  File reserving_file = create_file("reserving");
+  File file = create_file("file");
+  REQUIRE(reserving_file.allocate({}, 0, 0, kBlockSize));
+  EXPECT_LT(write_parts(reserving_file, 16 * kBlockSize), kPartitionBlockCount * kBlockSize);
+  EXPECT_GT(write_parts(file, 32 * kBlockSize), kPoolSize / 2);
+}
+
+TEST_F(PartitionSpaceTest, ReservationEvictsRotatedEntriesButNotInVain) {
+  constexpr uint64_t kPartitionSize = kPartitionBlockCount * kBlockSize;
+  constexpr uint64_t kEntrySize = 10 * kMaxAtomicWriteSize;
+  const std::array names = {"0", "1", "2", "3", "4"};
+  REQUIRE(get_first().create_cache_tree({}, directory_,
+                                        {.is_independent = true, .max_size = kPoolSize}));
+  PartitionSet homes;
+  for (const char* name : names) {
+    File entry = create_file(name);
+    ASSERT_EQ(write_parts(entry, kMaxAtomicWriteSize, kEntrySize), kEntrySize);
+    homes.insert(cluster_.get_layout().get_home_partition(entry.get_initial_attributes().inode));
+  }
+  const auto count_entries = [&] {
+    return std::ranges::count_if(names, [&](const char* name) {
+      return get_second().lookup({}, directory_, name).has_value();
+    });
+  };
+  File file = create_file("file0");
+  for (int index = 1; homes.contains(
+           cluster_.get_layout().get_home_partition(file.get_initial_attributes().inode));
+       ++index) {
+    file = create_file(fmt::format("file{}", index));
+  }
+  EXPECT_EQ(file.allocate({}, 0, 0, kPartitionSize).error().code, ENOSPC);
+  EXPECT_EQ(count_entries(), names.size());
+  REQUIRE(file.allocate({}, 0, 0, kPartitionSize / 2));
+  EXPECT_LT(count_entries(), names.size());
+}
+
 // The blocks that a reader is about to read get the content of another file, with valid checksums.
 TEST_F(PartitionSpaceTest, ReadOfOtherPartitionIsValidatedAfterwards) {
   constexpr uint64_t kOffset = 2 * kMaxAtomicWriteSize;

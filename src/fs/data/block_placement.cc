@@ -3,9 +3,7 @@
 namespace poolfs {
 namespace {
 
-// From kFirstRotatedStripe on, the stripes of a file rotate over all partitions.
 constexpr uint64_t kStripeBlockCount = kMaxAtomicWriteSize / kBlockSize;
-constexpr uint64_t kFirstRotatedStripe = 2;
 // A commit in two partitions takes a further round trip, which is too much for a shorter write.
 constexpr uint64_t kMinRotatedBlockCount = 32;
 
@@ -13,7 +11,7 @@ PartitionIndex get_preferred_partition(const Layout& layout, const Inode& inode,
   uint64_t distance = range.first / kStripeBlockCount;
   if (layout.places_inodes_at_random()) {
     distance = range.first + range.end;
-  } else if (distance < kFirstRotatedStripe || range.end - range.first < kMinRotatedBlockCount) {
+  } else if (range.first < kFirstRotatedBlock || range.end - range.first < kMinRotatedBlockCount) {
     distance = 0;
   }
   return PartitionIndex((to_integer(inode.get_partition()) + distance) %
@@ -26,14 +24,16 @@ Result<PartitionIndex> select_block_partition(Context& context, const Inode& ino
                                               BlockRange range) {
   const PartitionIndex own = inode.get_partition();
   Allocator& allocator = context.get_allocator();
-  if (!context.layout.is_partitioned() || context.reserves_blocks || allocator.keeps_surplus() ||
-      inode.record.has_reserved_overwrites()) {
-    return own;
+  if (!context.layout.is_partitioned() || allocator.keeps_surplus()) return own;
+  if (!context.reserves_blocks && !inode.record.has_reserved_overwrites()) {
+    const PartitionIndex partition =
+        allocator.select_block_partition(get_preferred_partition(context.layout, inode, range));
+    // The write may replace reserved blocks, whose successors must be reserved too.
+    if (partition == own || !TRY(has_spare_blocks(context, inode))) return partition;
   }
-  const PartitionIndex partition =
-      allocator.select_block_partition(get_preferred_partition(context.layout, inode, range));
-  // The write may replace reserved blocks, whose successors must be reserved too.
-  return partition != own && TRY(has_spare_blocks(context, inode)) ? own : partition;
+  if (context.reserves_blocks || range.end > divide_up(inode.record.size, kBlockSize))
+    TRY(allocator.require_headroom(own));
+  return own;
 }
 
 bool is_in_inode_partition(const Layout& layout, const Inode& inode, const Extent& extent) {

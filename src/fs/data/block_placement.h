@@ -6,6 +6,9 @@
 
 namespace poolfs {
 
+// From this block on, the stripes of a file rotate over all partitions.
+inline constexpr uint64_t kFirstRotatedBlock = 2 * kMaxAtomicWriteSize / kBlockSize;
+
 Result<PartitionIndex> select_block_partition(Context& context, const Inode& inode,
                                               BlockRange range);
 

@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "common/thread/parallel_tasks.h"
+#include "fs/data/block_placement.h"
 #include "fs/eviction/evict_entries.h"
 #include "fs/eviction/evictor.h"
 #include "fs/inode/inode.h"
@@ -114,8 +115,11 @@ Result<TreeUsage> load_orphan_usage(Worker& worker, uint16_t tree) {
 
 bool Evictor::OperationStep::is_useful(const EvictionCandidate& candidate) const {
   const Layout& layout = writer.worker.connection.get_layout();
+  const bool is_name_in_block = sizeof(NameRecord) + candidate.name.size() > kSmallRecordSize;
   return shortage.partitions.contains(layout.get_home_partition(candidate.inode)) ||
-         (!shortage.lacks_blocks && shortage.partitions.contains(candidate.name_partition));
+         (shortage.lacks_blocks && candidate.block_count > kFirstRotatedBlock) ||
+         (shortage.partitions.contains(candidate.name_partition) &&
+          (!shortage.lacks_blocks || is_name_in_block));
 }
 
 Result<PartitionSet> Evictor::find_overfull_partition(ReconnectingConnection& connection) {

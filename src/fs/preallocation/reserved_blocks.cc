@@ -177,9 +177,11 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
         const uint64_t hole_count = range.end - range.first - coverage.data_count;
         const uint64_t new_count =
             inode.record.block_count + hole_count - coverage.other_partition_count;
-        // In a tree with a budget, eviction makes the space.
-        if (hole_count == 0 ||
-            TRY(check_file_blocks(context, inode.record.cache_tree, new_count))) {
+        if (hole_count == 0) return 0;
+        // In a tree with a budget, eviction makes the space, but for at most half a partition.
+        if (TRY(check_file_blocks(context, inode.record.cache_tree, new_count)) &&
+            (!context.layout.is_partitioned() ||
+             range.end - range.first <= context.layout.get_partition_capacity(Heap::kData) / 2)) {
           return 0;
         }
         const BlockRange spare = get_spare_range(context.layout, hole_count, false);
@@ -193,7 +195,10 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
     };
     const Usage usage =
         TRY(volume.run_with_connection(caller_.stop_token, load_usage)).front()[Heap::kData];
-    return missing_count <= usage.capacity - usage.used;
+    // Beyond Allocator::require_headroom(), the call would evict the partition's entries in vain.
+    const uint64_t headroom =
+        volume.get_layout().is_partitioned() ? usage.capacity / kHeadroomDivisor : 0;
+    return usage.used + missing_count + headroom <= usage.capacity;
   };
   if (TRY(has_free_space())) return {};
   if (const auto result = reclaim_pool(volume, caller_.stop_token, ReclaimScope::kOrphans);

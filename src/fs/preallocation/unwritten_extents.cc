@@ -24,6 +24,7 @@ Result<void> copy_blocks(Context& context, Inode& inode, BlockRange range) {
 
 Result<void> map_unwritten_blocks(Context& context, Inode& inode, BlockRange range) {
   PartitionAllocator& allocator = context.get_allocator(inode.get_partition());
+  TRY(context.get_allocator().require_headroom(inode.get_partition()));
   TRY(allocator.require(Heap::kData, range.end - range.first, Priority::kNormal));
   ExtentVector extents(context.txn.get_arena());
   for (uint64_t block = range.first; block < range.end; block += extents.back().block_count) {
