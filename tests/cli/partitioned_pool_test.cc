@@ -60,7 +60,9 @@ TEST_P(PartitionedClusterTest, FilesSurviveRestartsButNotAnOlderMember) {
 TEST_P(PartitionedClusterTest, StatusShowsEachPartitionAndFenceRevokesOnAll) {
   const TestCluster& cluster = start_partitions(1);
   constexpr uint64_t kBlockCount = 4096;
-  write_file(cluster.get_mount(0) / "large", std::string(kBlockCount * kBlockSize, 'x'));
+  // Reserved blocks stay in one partition.
+  run_shell_checked(R"(fallocate --length "$1" "$2")",
+                    {std::to_string(kBlockCount * kBlockSize), cluster.get_mount(0) / "large"});
   cluster.pause_host(0);
   const nlohmann::json status = read_status(cluster);
   std::vector<uint64_t> used_counts;

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "fs/directory/placement.h"
-#include "fs/transfer_support.h"
 #include "simulation/scenario.h"
 #include "simulation/test_scale.h"
 
@@ -35,12 +34,10 @@ class RemovalScenario : public Scenario {
     for (int index = 0;; ++index) {
       File file = TRY(host.open_at({}, directory_, make_name(index), O_WRONLY | O_CREAT, 0644));
       TRY(file.write({}, 0, content));
-      const Usage blocks =
-          TRY(TransferSupport::get_volume(host).run_with_connection({}, [&](ReconnectingConnection&
-                                                                                connection) {
-            return load_partition_usage(connection, PartitionSet::make(get_entry_partition()));
-          })).front()[Heap::kData];
-      if (remover != Remover::kBudget || blocks.capacity - blocks.used < 12) break;
+      const Usage blocks = TRY(host.get_space_usage({})).data_blocks;
+      if (remover != Remover::kBudget || cluster.get_layout().is_partitioned() ||
+          blocks.capacity - blocks.used < 12)
+        break;
     }
     const Attributes file = TRY(host.lookup({}, directory_, make_name(0)));
     condition_ = {file.inode, file.access_time, file.modify_time, file.change_time};
@@ -51,10 +48,10 @@ class RemovalScenario : public Scenario {
   Result<void> remove_entries(Remover remover) {
     FileSystem& host = *victim_host.file_system;
     if (remover == Remover::kBudget && cluster.get_layout().is_partitioned()) {
-      // The pool as a whole has space, so only a write to the full partition evicts.
-      TRY(host.publish_file({}, directory_, make_name(99), 0644,
-                            std::vector<std::byte>(20 * kBlockSize)));
-      return {};
+      // The pool as a whole has space, so only blocks that cannot leave their partition evict.
+      File file = TRY(host.open_at({}, directory_, make_name(1), O_WRONLY | O_CREAT, 0644));
+      return file.allocate({}, 0, 0,
+                           cluster.get_layout().get_partition_capacity(Heap::kData) * kBlockSize);
     }
     if (remover == Remover::kBudget) return host.run_maintenance();
     return host.unlink_cache_entry({}, directory_, make_name(0), condition_, scope_,
