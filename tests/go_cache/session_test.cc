@@ -34,15 +34,26 @@ std::string format_put(size_t size = 5, const char* encoded_body = kEncodedHello
          encoded_body;
 }
 
+// Returns false if the connection ends before the request's head and body have arrived.
+bool receive_request(const FileDescriptor& socket) {
+  std::string head;
+  for (char character = 0; !head.ends_with("\r\n\r\n"); head += character) {
+    if (recv(socket.get(), &character, 1, 0) != 1) return false;
+  }
+  constexpr std::string_view kLengthField = "Content-Length: ";
+  const size_t position = head.find(kLengthField);
+  if (position == std::string::npos) return true;
+  std::string body(std::stoul(head.substr(position + kLengthField.size())), '\0');
+  return recv(socket.get(), body.data(), body.size(), MSG_WAITALL) == std::ssize(body);
+}
+
 // Accepts one connection, and answers each of its requests with the next of `responses`.
 void send_responses(const FileDescriptor& listener, const std::vector<std::string>& responses) {
   pollfd event{.fd = listener.get(), .events = POLLIN, .revents = 0};
   poll(&event, 1, 60'000);
   const FileDescriptor socket(accept(listener.get(), nullptr, nullptr));
   for (const std::string& response : responses) {
-    // Each request is sent in one segment.
-    std::array<char, 4096> request{};
-    if (recv(socket.get(), request.data(), request.size(), 0) <= 0) return;
+    if (!receive_request(socket)) return;
     send(socket.get(), response.data(), response.size(), MSG_NOSIGNAL);
   }
 }
