@@ -65,3 +65,12 @@ The three runs preceded one more condition: an excess above three times the tole
 One run of the final code with 3 partitions, beside other tests, had ratios of 1.5, 2.2 and 1.9. A loaded machine raises the p99 without the flood too, so a quiet one may give higher ratios.
 
 The costs are that the flooding host evicts more by itself, and that the last part of a lowered budget's excess is evicted by one thread on each host. The second cost was not measured.
+
+## On a quiet machine
+
+One run of three rounds for each pool. The ratio is that of the other host's p99 with and without the flood, and the target is 2.
+
+| Pool | p99 without, in ms | With the flood | Ratios |
+|---|---|---|---|
+| Replicated | 2.7 to 3.4 | 6.1 to 8.7 | 1.82, **3.16**, **2.11** |
+| Replicated and partitioned | 3.7 to 4.7 | 5.2 to 8.6 | 1.16, **2.23**, 1.83 |

@@ -87,3 +87,13 @@ memory server. Seven alternating rounds, at a load average of about 70 on 32 cor
 
 The median ratio of a round is 1.06 against HTTP, and 1.02 against nginx. The load varied more than that, so this
 shows no large difference, and does not show that gRPC is as fast. It predates the change of Abseil.
+
+`python3 -m comparison.bazel` in `bench/` then ran that build on a quiet machine, in nine alternating rounds:
+
+| Cache | Cold build, one run, in s | Warm build: median, and range |
+|---|--:|---|
+| gRPC | 5.08 | 3.14, 2.74 to 3.47 |
+| HTTP | 5.43 | 3.06, 2.71 to 3.38 |
+| nginx WebDAV | 5.61 | 3.07, 2.79 to 3.25 |
+
+The median over gRPC is 3% higher, which is well inside the range of the other two. Bazel's own work dominates all three.

@@ -152,3 +152,18 @@ The flag of such an entry is covered by the stream's checksum, so an older versi
 
 `fsck --repair` corrects a flipped bit in the records of an image as in any other. It drops neither a name nor a record of an image that has wider damage, just as it drops no directory.
 `remove` works with damaged data, extents or metadata of the image, and with a damaged inode of its file.
+
+## On a quiet machine
+
+`python3 -m comparison.images` in `bench/`, five rounds of the six files at a round trip of 1 ms:
+
+| Toolchain | Seconds | Median, to local disk | Target |
+|---|---|--:|--:|
+| Local disk | 4.50 to 4.69 | | |
+| Image, fresh host | 5.30 to 5.65 | 1.23 | 1.3 |
+| Image, warm | 4.76 to 5.04 | 1.07 | 1.1 |
+| `--allow-other` and a bind mount, fresh host | 5.27 to 5.52 | 1.21 | 1.3 |
+| The same, warm | 4.68 to 5.24 | 1.07 | 1.1 |
+
+A fresh host pays about a second once, so a shorter build has a higher ratio: one file alone had 2.1, on a loaded machine.
+256 mounts of a pool with four partitions then read a new image of 32 MiB at once. The servers sent 2,496, 2,493, 2,489 and 2,496 MiB.
