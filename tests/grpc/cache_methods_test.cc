@@ -108,9 +108,9 @@ TEST_F(GrpcCacheTest, FindMissingBlobsUsesManyBlobsInFewRoundTrips) {
   REQUIRE(other_.write_file(get_blob_path("1"), "another size"));
   REQUIRE(other_.unlink(get_blob_path("2")));
   REQUIRE(other_.make_directory(get_blob_path("2")));
-  // A use within a second of the previous one is not stored.
+  // A use within a second of the previous one is not stored, and the gateway's clock can lag.
   const Timestamp min_time = other_->get_time() + 1'000'000'000;
-  ASSERT_TRUE(wait_until([&] { return other_->get_time() > min_time + 100'000'000; }));
+  ASSERT_TRUE(wait_until([&] { return other_->get_time() > min_time + 2'000'000'000; }));
   std::string missing;
   const uint64_t batch_count = count_round_trips([&] {
     const auto reply = client_->find_missing(blobs);
