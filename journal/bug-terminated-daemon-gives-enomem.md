@@ -20,3 +20,6 @@ The failing run's logs were not kept, so it is an inference that this was its ca
 **Fix.** Once the session is stopping, the dispatcher replaces ENOMEM by ENOTCONN too. That covers every source of ENOMEM in one function.
 
 **Test.** `mount/terminated_daemon_gives_enomem`. Its first round stops the server, so that the lookups are certainly waiting. Before the fix, 7 of its 30 calls gave ENOMEM.
+
+**A remaining case.** In one of about 20 later runs, on a loaded machine, one of the 30 calls gave ENOMEM. The cause is not known.
+The dispatcher translates every blocking request's reply once the session is stopping, so the lookup probably failed before that.
