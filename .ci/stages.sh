@@ -35,6 +35,8 @@ build_with_address_sanitizer() {
   cmake --preset sanitizers --log-level=WARNING -DBUILD_TESTING=ON
   # shellcheck disable=SC2086 # One word for each target.
   cmake --build build/sanitizers --target ${labels//|/_test }_test
+  # CTest writes the lists of tests at its first run, and two stages start it at the same time.
+  ctest --test-dir build/sanitizers --show-only >/dev/null
 }
 
 fetch_guests() {
