@@ -1,4 +1,4 @@
-// Two releases in one pool. The later one is this program with POOLFS_TEST_HIGHEST_LEVEL=1.
+// Two releases in one pool. The later one is this program with POOLFS_TEST_HIGHEST_LEVEL.
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
@@ -17,11 +17,17 @@ namespace {
 using testing::HasSubstr;
 using RollingUpgradeTest = MountTest;
 
-constexpr const char* kRefusal = "active level is 1, and this poolfs supports only levels up to 0";
+constexpr uint32_t kLaterLevel = kHighestLevel + 1;
+const std::string kRefusal =
+    fmt::format("active level is {}, and this poolfs supports only levels up to {}", kLaterLevel,
+                kHighestLevel);
+const std::string kMissingSupport = fmt::format(
+    "supports only levels up to {}, and not level {}; upgrade it", kHighestLevel, kLaterLevel);
 
 ProcessResult run_later_release(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), get_poolfs_binary());
-  return run_shell(R"(POOLFS_TEST_HIGHEST_LEVEL=1 exec "$@")", arguments);
+  return run_shell(fmt::format(R"(POOLFS_TEST_HIGHEST_LEVEL={} exec "$@")", kLaterLevel),
+                   arguments);
 }
 
 void expect_failure(const ProcessResult& result, const std::string& expected_message) {
@@ -48,19 +54,21 @@ TEST_P(RollingUpgradeTest, ActivatesOnlyAfterEveryServerAndHostIsUpgraded) {
 
   upgrade_daemon({"--host=0"});
   upgrade_daemon({"--server", "--replica=0"});
-  expect_failure(activate_level(), "supports only levels up to 0, and not level 1; upgrade it");
+  expect_failure(activate_level(), kMissingSupport);
   upgrade_daemon({"--server", "--replica=1"});
-  expect_failure(activate_level(), "supports only levels up to 0, and not level 1; upgrade it, or");
+  expect_failure(activate_level(), kMissingSupport + ", or");
   EXPECT_THAT(run_poolfs_checked({"status", url}), HasSubstr("1 of 2 hosts support a later one"));
   cluster.restart_host(0);  // A downgrade.
   upgrade_daemon({"--host=0"});
   upgrade_daemon({"--host=1"});
-  EXPECT_THAT(get_checked_output(activate_level()), HasSubstr("level from 0 to 1"));
-  EXPECT_THAT(get_checked_output(activate_level()), HasSubstr("level 1 is already active"));
+  EXPECT_THAT(get_checked_output(activate_level()),
+              HasSubstr(fmt::format("level from {} to {}", kHighestLevel, kLaterLevel)));
+  EXPECT_THAT(get_checked_output(activate_level()),
+              HasSubstr(fmt::format("level {} is already active", kLaterLevel)));
   const auto status =
       nlohmann::json::parse(get_checked_output(run_later_release({"status", url, "--json"})));
-  EXPECT_EQ(status.at("active_level"), 1);
-  EXPECT_EQ(status.at("hosts").at(1).at("highest_level"), 1);
+  EXPECT_EQ(status.at("active_level"), kLaterLevel);
+  EXPECT_EQ(status.at("hosts").at(1).at("highest_level"), kLaterLevel);
 
   expect_failure(run_poolfs({"status", url}), kRefusal);
   expect_failure(run_poolfs({"cluster", "restart", directory, "--host=1"}), kRefusal);
@@ -108,7 +116,7 @@ TEST(LevelTest, EitherTheActivationOrAnOlderHostsJoinSucceeds) {
         });
       };
       const std::function raise_level = [&](const std::shared_ptr<Pool>& memory) {
-        activation = activate_level(memory, 1);
+        activation = activate_level(memory, kLaterLevel);
       };
       const bool has_raced = is_join_outer
                                  ? interleave_calls(pool, batch_index, join_pool, raise_level)
