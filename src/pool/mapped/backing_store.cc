@@ -78,4 +78,13 @@ Result<void> allocate_holes(int descriptor, const std::string& location) {
   return make_system_error(context);
 }
 
+Result<bool> is_on_disk(int descriptor) {
+  struct stat status {};
+  struct statfs file_system {};
+  if (fstat(descriptor, &status) != 0 || fstatfs(descriptor, &file_system) != 0)
+    return make_system_error("cannot read the status of the pool file");
+  return S_ISREG(status.st_mode) && file_system.f_type != TMPFS_MAGIC &&
+         file_system.f_type != HUGETLBFS_MAGIC && file_system.f_type != RAMFS_MAGIC;
+}
+
 }  // namespace poolfs

@@ -11,5 +11,7 @@ namespace poolfs {
 Result<void> allocate_backing_store(int descriptor, uint64_t size);
 // Allocates the holes of a sparse copy, since a store into one raises SIGBUS on a full file system.
 Result<void> allocate_holes(int descriptor, const std::string& location);
+// True for a regular file whose file system is not in memory.
+Result<bool> is_on_disk(int descriptor);
 
 }  // namespace poolfs

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/thread/thread_sanitizer.h"
+#include "pool/mapped/backing_store.h"
 
 namespace poolfs {
 
@@ -24,8 +25,9 @@ Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uin
   mapping.bytes_ = {static_cast<std::byte*>(address), size};
   // A reader copies pool bytes while they may be reused, and validates them afterwards.
   ignore_data_races(mapping.bytes_);
-  // Both are hints. A core dump must not contain every user's files.
-  madvise(address, size, MADV_HUGEPAGE);
+  // Both are hints. On a disk, a fault would read and dirty a whole huge page. A core dump must not
+  // contain every user's files.
+  madvise(address, size, TRY(is_on_disk(descriptor)) ? MADV_RANDOM : MADV_HUGEPAGE);
   madvise(address, size, MADV_DONTDUMP);
   return mapping;
 }

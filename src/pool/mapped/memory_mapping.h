@@ -11,7 +11,7 @@ namespace poolfs {
 
 inline constexpr uint64_t kHugePageSize = uint64_t{2} << 20;
 
-// Owns a writable mapping that asks for huge pages.
+// Owns a writable mapping that asks for huge pages, unless its file is on a disk.
 class MemoryMapping {
  public:
   // Maps the first `size` bytes of `descriptor` at a multiple of `alignment`.
