@@ -17,7 +17,8 @@ import time
 import urllib.request
 
 import client
-import shared_files
+import workload
+from workload import write_file
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("poolfs")
@@ -40,30 +41,12 @@ for option, default in dict(
     fault_threads=2,
     reconnect_timeout=15,
     machines=3,
-    file_count=6,
-    groups="plain:0,plain:1,cross:0,mixed:0,mixed:1,base:0,dirs:0,"
-    + "tree:0,tree:1,evict:0,evict:1,deep:0,swap:0",
     owners=0,
     observers=0,
     catalogs=0,
     catalog_size=1500,
     slot_writers=0,
-    lock_methods="posix,ofd,flock",
-    slot_methods="store,store,store,pwrite,punch,pread,pread,pread,load,load,resize,reopen",
-    publish_methods="write,write,write,allocate,mmap,mmap_allocate",
-    change_methods="pwrite,pwrite,append,sendfile,truncate,ftruncate,otrunc,"
-    + "punch,allocate,reserve,copy,mmap,mmap,mmap",
-    save_methods="msync,fsync,close,stat,unlock,link,rename",
-    refresh_methods="fstat,open,lock",
-    verify_methods="pread,sendfile,mmap,mmap,GET,stat,fstat,seek_data",
-    observe_methods="stat,fstat,pread,sendfile,mmap",
-    weights="names=50,file=30,listing=4,lock=5,ranges=5,held=5,nest=4,flood=1",
-    budget="16M",
-    file_operations=(
-        "pwrite,pwrite,pwrite,append,append,GET,pread,pread,pread,pread,pread,"
-        + "stat,stat,fstat,seek_end,truncate,ftruncate,otrunc,"
-        "punch,allocate,reserve,chmod,chown,utime,setxattr,getxattr,removexattr,listxattr,link"
-    ),
+    **workload.DEFAULTS,
 ).items():
     parser.add_argument("--" + option.replace("_", "-"), default=default, type=type(default))
 options = parser.parse_args()
@@ -457,12 +440,6 @@ def start_client(host, role):
     return clients[client_id][0]
 
 
-def write_file(path, data=b""):
-    os.makedirs(os.path.dirname(path), exist_ok=True)
-    with open(path, "wb") as file:
-        file.write(data)
-
-
 os.umask(0o022)
 signal.signal(
     signal.SIGUSR1, signal.SIG_IGN
@@ -492,22 +469,7 @@ for mount in mounts:
     ):
         os.symlink(name, f"{mount}/{name}")
 groups = options.groups.split(",")
-for group in groups:
-    for index, name in enumerate(
-        client.get_group_paths(group)[:2] if group.startswith(("base", "dirs")) else []
-    ):
-        write_file(
-            f"{WORK}/image/{name}" + ("/marker" if group.startswith("dirs") else ""),
-            client.make_content(f"{group}.{index}-9000"),
-        )
-for index in range(client.FILLER_COUNT):
-    write_file(f"{WORK}/image/base/filler{index}")
-for index in range(0, options.file_count, 2):
-    write_file(
-        f"{WORK}/image/files/f{index}",
-        client.make_cells(range(1, 21), client.CELL_SIZES[index % 6]),
-    )
-os.makedirs(f"{WORK}/image/nest/0/1")
+workload.create_base_files(f"{WORK}/image", groups, options.file_count)
 write_file(f"{WORK}/token", os.urandom(16).hex().encode())
 os.chmod(f"{WORK}/token", 0o600)
 write_file(f"{WORK}/flags", bytes(4096))
@@ -552,32 +514,7 @@ try:
         start_host(index)
     root = mounts[0]
     adopt_group(0)
-    for name in ("other", "fill", "nest/2/3", "tree/d", "tree/e", "budget/d", "private", "catalog"):
-        os.makedirs(f"{root}/{name}")
-    for index in range(client.FILLER_COUNT):
-        write_file(f"{root}/hot/filler{index}")
-    for index in range(1, options.file_count, 2):
-        write_file(
-            f"{root}/files/f{index}", client.make_cells(range(1, 21), client.CELL_SIZES[index % 6])
-        )
-    for index in range(4):
-        write_file(f"{root}/files/lock{index}", bytes(client.COUNTER_SIZE))
-    run_command(POOLFS, "cache", "create", "--independent", f"{root}/tree")
-    run_command(
-        POOLFS, "cache", "create", "--independent", f"{root}/budget", "--max-size", options.budget
-    )
-    write_file(
-        f"{root}/private/slots", bytes(shared_files.SLOT_PAGE_COUNT * shared_files.PAGE_SIZE)
-    )
-    for name in ("files", "private"):
-        run_command(POOLFS, "cache", "create", f"{root}/{name}")
-    for group in groups:
-        for index, name in enumerate(
-            client.get_group_paths(group)[:2] if group.startswith("swap") else []
-        ):
-            write_file(f"{root}/{name}/marker", client.make_content(f"{group}.{index}-9000"))
-    run_command(POOLFS, "pin", f"{root}/hot")
-    run_command(POOLFS, "pin", f"{root}/tree/d")
+    workload.create_files(POOLFS, root, groups, options.file_count, options.budget)
     end = time.monotonic() + options.seconds
     config = {
         **vars(options),
@@ -587,9 +524,7 @@ try:
         "flags": f"{WORK}/flags",
         "http_port": HTTP_PORT,
         "deadline": end + 90,
-        "weights": {
-            pair.split("=")[0]: float(pair.split("=")[1]) for pair in options.weights.split(",")
-        },
+        "weights": workload.parse_weights(options.weights),
     }
     write_file(f"{OUTPUT}/config.json", json.dumps(config).encode())
     for _ in range(options.owners):  # Observers rely on these having the first client IDs.
