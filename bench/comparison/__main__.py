@@ -1,6 +1,7 @@
 """The command line of bench/compare."""
 
 import argparse
+import contextlib
 import os
 import re
 import sys
@@ -12,10 +13,13 @@ from . import library, network_suite
 from .charts import draw_charts
 from .compilation import measure_compilation
 from .main_job import EXPERIMENTS, measure_main_job
+from .programs import prepare_programs
 from .results import Figures, Results, ResultWriter
+from .summary import list_summary_lines
 from .systems import SOURCE_DIRECTORY, enable_fuse_uring
 
 Measurement = Callable[[], dict[str, Figures]]
+DEFAULT_CASES = r"^(mapped|loopback)\."
 
 
 def name_case(name: str, measure: Callable[[], Figures]) -> tuple[str, Measurement]:
@@ -41,23 +45,26 @@ def list_measurements() -> Iterator[tuple[str, Measurement]]:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="bench/compare", epilog="Example: sudo bench/compare --rounds 1 --only mapped",
-        description="Runs the comparison. It needs root, Linux 6.14 and 40 GiB of memory.")
+        description="Measures the figures of the README. It needs root and 8 GiB of memory, or "
+                    "40 GiB for all cases.")
     parser.add_argument("--rounds", type=int, default=3, help="runs of each case (default: 3)")
-    parser.add_argument("--only", default="", metavar="REGEX",
-                        help="run the cases whose names match")
+    parser.add_argument("--only", default=DEFAULT_CASES, metavar="REGEX",
+                        help="run the cases whose names match, or all for '.' "
+                             "(default: '%(default)s')")
+    parser.add_argument("--io-uring", action="store_true",
+                        help="include the cases of FUSE over io_uring, and enable it in the "
+                             "kernel during the run; needs Linux 6.14")
     parser.add_argument("--list", action="store_true", help="print the names of the cases")
     parser.add_argument("--output", type=Path, default=SOURCE_DIRECTORY / "build/comparison",
-                        metavar="DIR", help="for results.txt and the charts")
+                        metavar="DIR", help="for results.txt, summary.md and the charts")
     parser.add_argument("--redraw", action="store_true",
                         help="measure nothing, and use the results.txt in the output directory")
     return parser.parse_args()
 
 
 def run_rounds(measurements: list[Measurement], round_count: int, results_path: Path) -> None:
-    if os.geteuid() != 0:
-        raise RuntimeError("root is required, to start the peers and enable FUSE over io_uring")
     results_path.parent.mkdir(parents=True, exist_ok=True)
-    with enable_fuse_uring(), results_path.open("w") as results_file:
+    with results_path.open("w") as results_file:
         writer = ResultWriter([results_file, sys.stdout])
         for measure in measurements * round_count:
             for case, figures in measure().items():
@@ -67,16 +74,24 @@ def run_rounds(measurements: list[Measurement], round_count: int, results_path: 
 def run_program() -> None:
     arguments = parse_arguments()
     selected = {name: measure for name, measure in list_measurements()
-                if re.search(arguments.only, name)}
+                if re.search(arguments.only, name) and (arguments.io_uring or "uring" not in name)}
     if not selected:
-        raise RuntimeError(f"no case matches '{arguments.only}'; see --list")
+        raise RuntimeError(f"no case matches '{arguments.only}'; see --list and --io-uring")
     if arguments.list:
         print("\n".join(selected))
         return
     results_path = arguments.output / "results.txt"
     if not arguments.redraw:
-        run_rounds(list(selected.values()), arguments.rounds, results_path)
-    draw_charts(Results(results_path), arguments.output)
+        if os.geteuid() != 0:
+            raise RuntimeError("root is required, to install and start the peers")
+        prepare_programs(list(selected))
+        with enable_fuse_uring() if arguments.io_uring else contextlib.nullcontext():
+            run_rounds(list(selected.values()), arguments.rounds, results_path)
+    results = Results(results_path)
+    draw_charts(results, arguments.output)
+    summary = "\n".join(list_summary_lines(results)) + "\n"
+    (arguments.output / "summary.md").write_text(summary)
+    print(f"\n{summary}")
     print(f"The results and charts are in {arguments.output}", file=sys.stderr)
 
 

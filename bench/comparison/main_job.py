@@ -12,6 +12,8 @@ from dataclasses import dataclass
 from .results import Figures
 from .systems import POOLFS, Mounts, start_system
 
+FIRST_COMMIT = "cbeb12d"  # The first that ran the main job. It has neither HTTP nor cache trees.
+RELEASED_COMMIT = "19255a7"
 WORKING_SET_SHARE = 0.88  # Rounded up to whole blocks, the objects fill 90% of the pool.
 PAUSE_SECONDS = 4
 FAULT_DELAY_SECONDS = 1
@@ -36,12 +38,21 @@ class Experiment:
     has_faults: bool = False
 
 
+def add_baselines(system: str, *commits: str) -> list[str]:
+    return [system, *(f"{system}@{commit}" for commit in commits)]
+
+
 EXPERIMENTS = {
-    "mapped": Experiment(["poolfs-dev", "poolfs-dev-pinned", "floor-dev", "poolfs-uring-pinned",
-                          "floor-uring", "poolfs-http", "tmpfs"]),
-    "loopback": Experiment(["poolfs-tcp-dev", "poolfs-replicated-dev", "poolfs-tcp-dev-pinned",
-                            "poolfs-tcp-uring-pinned", "moosefs", "poolfs-tcp-http",
-                            "poolfs-replicated-http", "nginx"]),
+    "mapped": Experiment([
+        *add_baselines("poolfs-dev", FIRST_COMMIT, RELEASED_COMMIT), "poolfs-dev-pinned",
+        "floor-dev", *add_baselines("poolfs-uring", FIRST_COMMIT, RELEASED_COMMIT),
+        "poolfs-uring-pinned", "floor-uring", *add_baselines("poolfs-http", RELEASED_COMMIT),
+        "tmpfs"]),
+    "loopback": Experiment([
+        *add_baselines("poolfs-tcp-dev", RELEASED_COMMIT), "moosefs", "poolfs-replicated-dev",
+        "poolfs-tcp-dev-pinned", "poolfs-tcp-uring-pinned",
+        *add_baselines("poolfs-tcp-http", RELEASED_COMMIT),
+        *add_baselines("poolfs-replicated-http", RELEASED_COMMIT), "nginx"]),
     "peak": Experiment(["poolfs-dev", "poolfs-dev-pinned", "poolfs-uring-pinned", "floor-uring",
                         "poolfs-http", "tmpfs"], is_peak=True),
     "faults": Experiment(["poolfs-uring-pinned", "poolfs-http"], is_peak=True, has_faults=True),

@@ -47,6 +47,10 @@ class Mounts:
     urls: list[str] = field(default_factory=list)  # If set, clients use these instead.
 
 
+def get_baseline_directory(commit: str) -> Path:
+    return SOURCE_DIRECTORY / "build/baselines" / commit
+
+
 def run_command(*arguments: str | Path, directory: Path | None = None,
                 environment: dict[str, str] | None = None) -> str:
     result = subprocess.run(arguments, capture_output=True, text=True, errors="replace",
@@ -115,35 +119,37 @@ def make_hot_directories(root: Path) -> list[Path]:
 
 
 @contextlib.contextmanager
-def start_cluster(directory: Path, host_count: int, options: list[str]) -> Iterator[Mounts]:
-    run_command(POOLFS, "cluster", "up", directory, f"--hosts={host_count}", *options)
+def start_cluster(directory: Path, host_count: int, options: list[str],
+                  binary: Path = POOLFS) -> Iterator[Mounts]:
+    run_command(binary, "cluster", "up", directory, f"--hosts={host_count}", *options)
     try:
         hosts = [directory / f"host{index}" for index in range(host_count)]
         yield Mounts(hosts, [int(host.with_suffix(".pid").read_text()) for host in hosts],
                      has_own_capacity=True)
     finally:
-        run_command(POOLFS, "cluster", "down", directory)
+        run_command(binary, "cluster", "down", directory)
 
 
 @contextlib.contextmanager
-def start_poolfs(directory: Path, mount_count: int, features: list[str]) -> Iterator[Mounts]:
+def start_poolfs(directory: Path, mount_count: int, features: list[str],
+                 binary: Path) -> Iterator[Mounts]:
     """The features "pinned" and "http" follow the recipes of docs/build-tools.md."""
     options = [option for feature in features for option in CLUSTER_OPTIONS.get(feature, [])]
     size = "8G" if mount_count > 8 else "2G"
-    with start_cluster(directory, mount_count, [f"--size={size}", *options]) as mounts:
+    with start_cluster(directory, mount_count, [f"--size={size}", *options], binary) as mounts:
         root = mounts.directories[0]
         mounts.has_budget = "pinned" in features or "http" in features
         if mounts.has_budget:
-            run_command(POOLFS, "cache", "create", root / "bench", "--max-size=100%")
+            run_command(binary, "cache", "create", root / "bench", "--max-size=100%")
         hot_directories = make_hot_directories(root)
         if "pinned" in features:
-            run_command(POOLFS, "pin", *hot_directories)
+            run_command(binary, "pin", *hot_directories)
         if "http" in features:
             mounts.urls = [f"http://127.0.0.1:{FIRST_HTTP_PORT + index}"
                            for index in range(mount_count)]
         yield mounts
     if "replicated" not in features:  # Otherwise the file is only one member of the pool.
-        run_command(POOLFS, "fsck", directory / "pool")
+        run_command(binary, "fsck", directory / "pool")
 
 
 @contextlib.contextmanager
@@ -183,8 +189,13 @@ def start_nginx(directory: Path, address: str, port: int) -> Iterator[str]:
 
 @contextlib.contextmanager
 def start_system(system: str, mount_count: int) -> Iterator[Mounts]:
-    """`system` is tmpfs, nginx, moosefs, floor-TRANSPORT, or poolfs with hyphenated features."""
-    kind, *features = system.split("-")
+    """`system` is tmpfs, nginx, moosefs, floor-TRANSPORT, or poolfs with hyphenated features.
+
+    The suffix @COMMIT selects the poolfs of that commit.
+    """
+    name, _, commit = system.partition("@")
+    kind, *features = name.split("-")
+    binary = get_baseline_directory(commit) / "build/release/poolfs" if commit else POOLFS
     with create_scratch_directory() as directory, contextlib.ExitStack() as stack:
         if kind == "tmpfs":
             yield Mounts([directory] * mount_count)
@@ -196,4 +207,4 @@ def start_system(system: str, mount_count: int) -> Iterator[Mounts]:
         elif kind == "floor":
             yield stack.enter_context(start_floor(directory, mount_count, features[0]))
         else:
-            yield stack.enter_context(start_poolfs(directory, mount_count, features))
+            yield stack.enter_context(start_poolfs(directory, mount_count, features, binary))
