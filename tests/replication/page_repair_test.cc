@@ -169,6 +169,26 @@ TEST_F(DamagedPageTest, RestoredFileWaitsBesideAnOutdatedPartner) {
   }
 }
 
+// The sole file lacks the changes that its partner has confirmed after a forced promotion.
+TEST_F(DamagedPageTest, SoleFileWaitsBesideARestoredPartner) {
+  stop_servers_around_write();
+  run_shell_checked("cp -a $1 $1.old", {second_.path});
+  start_machine(second_);
+  run_poolfs_checked({"promote", url_, "--force"});
+  REQUIRE(join_pool(url_).write_file("lost", "content"));
+  second_.server.stop_process(SIGTERM);
+  run_shell_checked("cp -a $1.old $1", {second_.path});
+
+  start_machine(first_);
+  start_machine(second_);
+  ASSERT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
+  first_.server.wait_for_message("were restored");
+  EXPECT_EQ(fetch_member(url_).get_copy_count(), 0);
+  run_poolfs_checked({"promote", url_, "--force"});
+  wait_for_redundancy(url_);
+  EXPECT_EQ(REQUIRE(join_pool(url_).read_file("later")), "content");
+}
+
 TEST_F(DamagedPageTest, FilesRestoredFromAnEarlierCrashWaitForTheOperator) {
   for (const char* files : {"$name", "$name .$name.sums", "$name .$name.*"}) {
     SCOPED_TRACE(files);

@@ -95,10 +95,11 @@ struct ReplicaStatusFields {
            (role == ReplicaRole::kUnassigned || role == ReplicaRole::kSuspended ||
             is_claiming != 0);
   }
-  // True if a restore may have erased a promotion, which raises a term without the partner. Only a
-  // sole file that is not restored itself still outranks a restored one (rule 14).
+  // True if a restore may have erased a promotion, which raises a term without the partner (rule
+  // 14). A sole file still outranks an incomplete one, which counts as restored if it is new.
   bool is_history_uncertain(const ReplicaStatusFields& partner) const {
-    return is_restored != 0 || (partner.is_restored != 0 && record.state != FileState::kSole);
+    return is_restored != 0 || (partner.is_restored != 0 &&
+                                (record.state != FileState::kSole || partner.record.is_complete()));
   }
   // Only such a replica replaces one that works. The replaced one is complete, and stays a spare.
   bool is_newcomer() const {
