@@ -41,3 +41,13 @@ Only a partner reported a slow server. A sole server that was stopped for 200 of
 - The threshold is a choice, not a measurement. With one busy host, the median cannot tell a slow host from a slow server, and the runbook says so.
 
 **Tests.** `tests/cli/top_test.cc`, `tests/cli/monitoring_test.cc` and `tests/cli/alerts_test.yml`.
+
+## Three defects of the output
+
+| Defect | Fix |
+|---|---|
+| The pool keeps the last 48 bytes of a tree's path, which could start within a UTF-8 character | The cut drops the rest of that character |
+| Only the ASCII control characters were escaped, although a terminal also executes U+009B and the byte 0x9b | Every command now escapes the C1 controls, and each byte that is not UTF-8 |
+| `top` warned that a member has one copy, and has no table of replicas that would name the dead one | A further warning names each server of that member that does not answer |
+
+Tests: `TopCommandTest.PrintsWholeCharactersAndEscapesControlCharacters` and `ReplicaCommandTest.StatusAndMetricsShowTheCopies`.

@@ -104,6 +104,11 @@ std::vector<std::string> list_member_warnings(std::span<const MemberReport> memb
     }
     warnings.push_back(fmt::format("member {} {}", index,
                                    kWarningsByCopyCount.at(members[index].get_copy_count())));
+    for (const auto& [address, status] : members[index].replicas) {
+      if (status) continue;
+      warnings.push_back(fmt::format("server {} of member {} does not answer",
+                                     escape_control_characters(address), index));
+    }
   }
   return warnings;
 }

@@ -10,7 +10,8 @@ namespace poolfs {
 // Prints one line. A byte that is not UTF-8 becomes U+FFFD.
 void print_json_line(const nlohmann::ordered_json& value);
 
-// Writes control characters as \xNN, so that the text cannot add a line or drive a terminal.
+// Writes control characters and bytes that are not UTF-8 as \xNN, so that the text cannot add a
+// line or drive a terminal.
 std::string escape_control_characters(std::string_view text);
 
 }  // namespace poolfs

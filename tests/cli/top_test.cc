@@ -189,6 +189,17 @@ INSTANTIATE_TEST_SUITE_P(, TopTest,
                                          PoolKind{"Partitioned", 3, true}),
                          testing::PrintToStringParamName());
 
+TEST(TopCommandTest, PrintsWholeCharactersAndEscapesControlCharacters) {
+  const TestCluster cluster(MountTransports{});
+  // The pool keeps the last 48 bytes of a tree's path, which start with the second byte of U+00E9.
+  const std::string suffix(47, 'x');
+  for (const std::string& name : {"\u00e9" + suffix, std::string("\u00e9-\xc2\x9b-\x9b-")})
+    run_poolfs_checked({"cache", "create", "--independent", cluster.get_mount(0) / name});
+  const std::string report = run_poolfs_checked({"top", cluster.get_pool_location()});
+  EXPECT_THAT(report, HasSubstr("  " + suffix + "\n"));
+  EXPECT_THAT(report, HasSubstr("/\u00e9-\\xc2\\x9b-\\x9b-\n"));
+}
+
 TEST(TopCommandTest, PausedHostHasNoRow) {
   const TestCluster cluster(MountTransports{});
   ASSERT_TRUE(wait_until([&] { return load_report(cluster)["hosts"].size() == 2; }));

@@ -104,6 +104,9 @@ TEST_F(ReplicaCommandTest, StatusAndMetricsShowTheCopies) {
         return run_poolfs_checked({"status", url_});
       },
       "(member 0 has only one copy)");
+  EXPECT_THAT(
+      run_poolfs_checked({"top", url_}),
+      HasSubstr("server " + url_.substr(url_.find('+') + 1) + " of member 0 does not answer"));
   ASSERT_TRUE(wait_until([&] { return has_primary(url_); }));
   EXPECT_EQ(member["copy_count"], 1);
   EXPECT_EQ(member["replicas"][1]["role"], "unreachable");

@@ -17,7 +17,12 @@ Result<void> store_label(Context& context, InodeNumber directory, std::string_vi
   const bool is_owner = is_superuser(context.caller) || context.caller.uid == root.uid;
   if (!tree || tree->record.root != directory || !is_owner) return {};
   auto& output = tree->state.label = {};
-  label.copy(output.data(), output.size(), label.size() - std::min(label.size(), output.size()));
+  if (label.size() > output.size()) {
+    label.remove_prefix(label.size() - output.size());
+    // These bytes continue a UTF-8 sequence whose start is cut off.
+    while (!label.empty() && (label.front() & 0xc0) == 0x80) label.remove_prefix(1);
+  }
+  label.copy(output.data(), output.size());
   return store_tree_state(context, *tree);
 }
 
