@@ -21,5 +21,19 @@ The failing run's logs were not kept, so it is an inference that this was its ca
 
 **Test.** `mount/terminated_daemon_gives_enomem`. Its first round stops the server, so that the lookups are certainly waiting. Before the fix, 7 of its 30 calls gave ENOMEM.
 
-**A remaining case.** In one of about 20 later runs, on a loaded machine, one of the 30 calls gave ENOMEM. The cause is not known.
-The dispatcher translates every blocking request's reply once the session is stopping, so the lookup probably failed before that.
+## A second cause
+
+In one of about 20 later runs, on a loaded machine, exactly one of the 30 calls gave ENOMEM. More than 60 shortened runs did not show it again.
+
+| Wrong guess | Why it is wrong |
+|---|---|
+| The replies of nonblocking requests are not translated | Every lookup of a remote host is a blocking request |
+| The signal that wakes the request threads precedes the stop request | Every wait for a socket repeats its call after EINTR |
+| The check for killed callers stops the request | No caller gets a signal |
+
+**Cause.** The mount serves calls before the daemon's startup has stored the host's description. If the script stopped the server in that interval, the main thread waited for it, and could not stop the session at SIGTERM.
+Ten seconds later the leaving host aborted all its waits, which counts as an outage. That explains the count too: only the `O_PATH` open has no further request that could carry EIO.
+
+**Fix.** A lookup of a known directory that fails on a leaving host gives ENOTCONN. Interrupting only the description was rejected, since every other wait between the signal and the session's end would have the same effect.
+
+**Test.** `core/daemon_terminated_during_start_gives_enomem` drops the description in a proxy. It gave ENOMEM without the fix. The original failure's logs were not kept, so its cause is an inference.

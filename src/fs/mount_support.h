@@ -72,6 +72,8 @@ class MountSupport {
   // After an outage, another host may be about to expire this one. True if none can for half a
   // lease. False until the next heartbeat otherwise.
   static Result<bool> confirm_lease(FileSystem& file_system, const Caller& caller);
+  // True after FileSystem::begin_leave().
+  static bool is_leaving(const FileSystem& file_system);
   // Changes FileSystemOptions::is_read_only for later calls.
   static void set_read_only(FileSystem& file_system, bool is_read_only);
   // Leaves this host's mount marks on exactly `directories`. Other hosts get EBUSY from renaming or

@@ -44,6 +44,10 @@ uint32_t FileSystem::get_host_index() const {
 
 uint64_t FileSystem::get_pool_id() const { return volume_->get_layout().get_geometry().hash_seed; }
 
+bool MountSupport::is_leaving(const FileSystem& file_system) {
+  return file_system.volume_->get_membership().is_leaving();
+}
+
 uint32_t MountSupport::get_space_sample_cost(const FileSystem& file_system) {
   constexpr uint32_t kWorkersPerUnit = 2048;
   constexpr uint32_t kPartitionsPerUnit = 8;

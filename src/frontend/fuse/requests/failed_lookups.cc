@@ -7,6 +7,7 @@
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/protocol/notification.h"
 #include "frontend/fuse/requests/reply_encoding.h"
+#include "fs/mount_support.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -66,6 +67,9 @@ Reply PoolHandler::reply_to_failed_lookup(const RequestContext& context, const B
 // no use for the kernel's entry, so it reports `error` itself unless that would detach a mount.
 Error PoolHandler::choose_lookup_error(const RequestContext& context, const BindingKey& key,
                                        const Error& error) {
+  // A terminated daemon aborts its waits even if a thread that waits for the server has not stopped
+  // the session yet. The mounts below `key` end with that session.
+  if (MountSupport::is_leaving(file_system_)) return {ENOTCONN, error.message};
   if (error.kind == ErrorKind::kCorruption) {
     spdlog::error("FUSE request {} failed: {}", int{FUSE_LOOKUP}, describe_error(error));
   } else if (error.code == EIO && !error.is_outage &&
