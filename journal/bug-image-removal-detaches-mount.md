@@ -22,6 +22,21 @@ An image is immutable, so such a name cannot have a mount. The kernel does not r
 **Cost.** After 1.1 million absent names in one image, the daemon had 95 MB of anonymous memory, and the removal took 15 s at a load average of 130. With a few names, it took 0.5 to 1 s.
 The script that had found the race made 29,253 mounts in 90 s, and none was detached.
 
-**What remains.** Before Linux 6.18, a daemon that is not root has neither mechanism. It still invalidates the name, with both effects.
-
 **Test.** `tests/regressions/operations/retiring_image_keeps_entries_in_use.py`, which CI also runs on Linux 6.1.
+
+## A daemon that is not root, before Linux 6.18
+
+Such a daemon has neither mechanism, and at first kept the invalidation of the name. In a guest with Linux 6.1, a job that kept mounting a tmpfs in its working directory got ENOENT within 7 s.
+The other options were only reasoned:
+
+| Option | Outcome |
+|---|---|
+| Scan the mount tables again after the invalidation | It reports the loss, and does not prevent it |
+| Expire the name first, and hold the lookups during the scan | A mount on a relative path sends no request |
+| Move the image's root below a hidden directory by a lookup, and remove that directory | The removal drops only unused entries. But until the root is moved back, `getcwd` gives an internal name and `mount` gives ENOENT |
+| Make the kernel mark each entry as not to be cached, by a change of `FUSE_ATTR_DAX` | It relies on a side effect of a build option, and needs a walk of the whole image through the kernel |
+| Never invalidate the name (chosen) | No answer depends on timing, and the invalidation and its repair are deleted |
+
+**Cost.** On those kernels, the removal of an image that such a daemon has used waits for an unmount, for memory pressure or for `vm.drop_caches`. The daemon logs that remedy.
+
+**Test.** `tests/regressions/access/unprivileged_daemon_keeps_retiring_image.py`. On those kernels only the wait is an expected failure, so a disturbed job fails the test.

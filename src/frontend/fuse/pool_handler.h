@@ -199,8 +199,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Result<void> unpin_directory(const RequestContext& context, std::string_view name);
   Result<void> drop_pinned_names(const RequestContext& context, InodeNumber directory);
   void restore_pinned_names(InodeNumber directory);
-  void look_up_dropped_name(uint64_t parent_id, const std::string& name,
-                            const std::stop_token& stop_token);
+  void look_up_dropped_name(uint64_t parent_id, const std::string& name);
 
   // file_requests.cc
   Reply open_file(const RequestContext& context);

@@ -47,17 +47,16 @@ bool has_unused_retiring_image(ImageHolds& holds) {
   });
 }
 
-// Returns true once the kernel has forgotten all nodes of the image.
-bool wait_for_forget(ImageHolds& holds, uint32_t image_index, const std::stop_token& stop_token) {
+// Returns once the kernel has forgotten all nodes of the image, or the attempt has failed.
+void wait_for_forget(ImageHolds& holds, uint32_t image_index, const std::stop_token& stop_token) {
   uint64_t lowest_count = UINT64_MAX;
   for (Clock::time_point deadline = Clock::time_point::max(); Clock::now() < deadline;) {
     const uint64_t count = holds.copy_uses()[image_index].lookup_count;
-    if (count == 0) return true;
+    if (count == 0) return;
     if (count < lowest_count) deadline = Clock::now() + kForgetTimeout;
     lowest_count = std::min(lowest_count, count);
-    if (!sleep_unless_stopped(kForgetPollInterval, stop_token)) break;
+    if (!sleep_unless_stopped(kForgetPollInterval, stop_token)) return;
   }
-  return false;
 }
 
 }  // namespace
@@ -109,9 +108,9 @@ Result<void> PoolHandler::drop_idle_image(const ImageRecord& image,
     return is_in_image(handle.file.get_initial_attributes().inode);
   };
   if (!handles_.select_handles(is_handle_in_image).empty()) return {};
-  PageInvalidator& invalidator = file_cache_.get_invalidator();
   if (mount_.get_minor_version() >= kFirstPruneMinorVersion) {
-    TRY(invalidate_names(invalidator, image_holds_->take_absent_names(index, 0), stop_token));
+    TRY(invalidate_names(file_cache_.get_invalidator(), image_holds_->take_absent_names(index, 0),
+                         stop_token));
     TRY(prune_image_nodes(device_, image));
     wait_for_forget(*image_holds_, index, stop_token);
     return {};
@@ -124,16 +123,13 @@ Result<void> PoolHandler::drop_idle_image(const ImageRecord& image,
                                                        is_node_in_image)))
       return {};
   }
-  // An older kernel can only drop the unused entries of the whole mount.
-  const bool has_dropped_entries = client_.drop_unused_entries_and_wait(stop_token).has_value();
-  if (stop_token.stop_requested()) return {};
-  // A daemon that is not root can only drop the name, which detaches a mount made since the scan.
-  if (!has_dropped_entries) TRY(invalidate_names(invalidator, use.names, stop_token));
-  if (wait_for_forget(*image_holds_, index, stop_token) || has_dropped_entries) return {};
-  // A working directory or a bind mount keeps the dropped entry. Until a LOOKUP has restored it,
-  // getcwd() fails there, and a later invalidation would not find it.
-  for (const ImageHolds::Name& name : use.names)
-    look_up_dropped_name(name.parent_id, name.name, stop_token);
+  // An older kernel can only drop the unused entries of the whole mount, and only for root. An
+  // invalidation of the image's name would detach each mount that was made since the scan.
+  if (const Result<void> result = client_.drop_unused_entries_and_wait(stop_token); !result) {
+    return add_error_context("the kernel caches it until an unmount or `sysctl vm.drop_caches=2`",
+                             result.error());
+  }
+  wait_for_forget(*image_holds_, index, stop_token);
   return {};
 }
 

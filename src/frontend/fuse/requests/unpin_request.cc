@@ -46,16 +46,15 @@ Result<void> PoolHandler::drop_pinned_names(const RequestContext& context, Inode
 
 void PoolHandler::restore_pinned_names(InodeNumber directory) {
   for (const DentryMirror::Link& link : directories_.collect_pinned_links(directory))
-    look_up_dropped_name(link.parent_id, link.name, {});
+    look_up_dropped_name(link.parent_id, link.name);
 }
 
 // getcwd() fails in a directory whose entry is dropped, until a LOOKUP finds the directory again.
-void PoolHandler::look_up_dropped_name(uint64_t parent_id, const std::string& name,
-                                       const std::stop_token& stop_token) {
+void PoolHandler::look_up_dropped_name(uint64_t parent_id, const std::string& name) {
   DirectoryPath path{name};
   for (const auto& ancestor : directories_.copy_chain(parent_id))
     path.insert(path.begin(), ancestor.name);
-  std::ignore = client_.resolve_path(path, stop_token);
+  std::ignore = client_.resolve_path(path, {});
 }
 
 }  // namespace poolfs::fuse
