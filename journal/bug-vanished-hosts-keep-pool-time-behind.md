@@ -19,4 +19,21 @@ Hosts that run one at a time have different skews. For them, the pool time steps
 
 **What remains.** If no two hosts overlap, and each vanishes within a lease, the pool time lags by the idle periods within the last two leases of running time. A single joining host cannot be told from a wrong clock beside paused hosts.
 
+**Why no host can remove that lag.** Compare two runs in which host A stores its last heartbeat at the time *t*, and host B then joins with a clock that shows *t* + 1 h.
+
+| Run | A | B's clock | The right pool time |
+|---|---|---|---|
+| 1 | Vanished an hour ago | Correct | *t* + 1 h |
+| 2 | Paused a second ago | An hour ahead | *t* |
+
+The pool has the same bytes in both, and has no clock of its own. Until A resumes or a lease has passed, B reads the same values in both runs, and so stamps the same times. One run therefore gets a wrong time.
+The same holds for each further host, since the hosts before it may share one wrong clock source, and be fewer than the paused ones.
+
+| Choice | Effect |
+|---|---|
+| B trusts its clock | In run 2 a minority moves the pool time ahead, and running 10% slower takes ten hours to undo one hour |
+| B waits a lease before it joins | A paused or dead host then blocks others, and a host that lives for less than a lease never starts |
+| A memory server's clock votes | It needs a new request, and does not help a mapped pool. Not built |
+| B continues from *t* (kept) | In run 1 the times are old, but still ordered as the changes are. The lag ends once one host has run for two leases |
+
 **Tests.** `HostFarmTest.PoolTimeCatchesUpWhileMostHostsHaveVanished` and `HostFarmTest.IdlePeriodsBetweenVanishedHostsDoNotAccumulate`.
