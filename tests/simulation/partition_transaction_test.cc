@@ -1,4 +1,4 @@
-// Pauses a transaction over two words in two partitions at each of its accesses.
+// Stops a transaction over two words, usually in two partitions, at each of its accesses.
 #include <gtest/gtest.h>
 
 #include "simulation/cluster/cluster.h"
@@ -43,7 +43,11 @@ class Client {
 
  private:
   PoolOffset get_word(uint32_t partition, uint32_t index = kWordIndex) const {
-    return pool_context_->layout.get_global_word(index, PartitionIndex{partition});
+    const Layout& layout = pool_context_->layout;
+    if (layout.is_partitioned()) return layout.get_global_word(index, PartitionIndex{partition});
+    // Without partitions, all global words are used. These three are counters of other operations.
+    if (index != kWordIndex) return layout.get_directory_move_word();
+    return partition == 0 ? layout.get_cache_tree_word() : layout.get_pin_word();
   }
 
   std::unique_ptr<PoolContext> pool_context_;
@@ -51,10 +55,10 @@ class Client {
   Transaction txn_;
 };
 
-ClusterOptions make_cluster_options(uint64_t seed) {
+ClusterOptions make_cluster_options(uint64_t seed, uint32_t partition_count = 2) {
   return {.simulator = {.seed = seed, .is_remote = true},
           .format = {.max_hosts = 2,
-                     .partition_count = 2,
+                     .partition_count = partition_count,
                      .workers_per_host = 1,
                      .hazard_slots_per_host = 16,
                      .removal_log_capacity = 2,
@@ -132,16 +136,16 @@ TEST_P(PartitionTransactionTest, ReaderSeesBothWordsAtOneInstant) {
 }
 
 // R11. The victim's next call touches neither word, and no later helper may change the outcome.
-TEST_P(PartitionTransactionTest, TimedOutCommitIsFinalAfterTheNextCall) {
+void check_timed_out_commits(uint32_t partition_count, bool may_vote) {
   bool has_timed_out = true;
   for (uint64_t access_index = 0; has_timed_out; ++access_index) {
-    Cluster cluster(make_cluster_options(access_index));
+    Cluster cluster(make_cluster_options(access_index, partition_count));
     cluster.get_simulator().set_store_observer({});
     Client victim(cluster, 0);
     Client survivor(cluster, 1);
     victim.process.call_before_access(access_index, [&] { victim.process.begin_outage(); });
     victim.process.spawn_fiber([&] {
-      std::ignore = victim.increment_words({0, 1}, GetParam());
+      std::ignore = victim.increment_words({0, 1}, may_vote);
       victim.process.call_before_access(0, nullptr);
       has_timed_out = victim.process.has_outage();
       victim.process.end_outage();
@@ -153,6 +157,14 @@ TEST_P(PartitionTransactionTest, TimedOutCommitIsFinalAfterTheNextCall) {
     EXPECT_EQ(survivor.load_word(1), last_value) << "access " << access_index;
     cluster.get_simulator().shut_down();
   }
+}
+
+TEST_P(PartitionTransactionTest, TimedOutCommitIsFinalAfterTheNextCall) {
+  check_timed_out_commits(2, GetParam());
+}
+
+TEST(SinglePartitionTransactionTest, TimedOutCommitIsFinalAfterTheNextCall) {
+  check_timed_out_commits(1, /*may_vote=*/false);
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, PartitionTransactionTest, testing::Bool(),
