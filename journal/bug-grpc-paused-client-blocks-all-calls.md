@@ -10,6 +10,8 @@
 
 **Rejected.** A limit for each client address: a proxy or a NAT gives a whole farm one address. Cancelling only the call: the library completes a cancellation only after the pending write, and the connection's queued calls would take the thread. Calls without a thread: every method would become a state machine.
 
-**Limit.** A client that stalls 1,024 calls and keeps traffic on all their connections still delays the others for the idle timeout.
+**A client that keeps its connections busy.** Keepalive pings defeated that rule. Traffic now protects no call of an address that has more than 512 calls which have waited for 5 s.
+Ignoring the traffic of every address was rejected: 1,024 responses of 256 KiB take 5 s on a link of 52 MB/s, so a busy farm would lose its connections. A farm behind one address still can.
+`SaturatedListenerClosesAClientThatSendsOnlyPings` tests it.
 
 **Test.** `GrpcShutdownTest.SaturatedListenerClosesStalledConnections`.

@@ -21,5 +21,6 @@
 **Fix.** No probes. The quota has 4 MiB for each of 1,024 calls, because partly received requests count against it.
 
 **Cost.** With small messages, a connection uploads about 64 KiB in each round trip. The lookahead option does not change that. On loopback, single runs gave 53 and 58 MiB/s against 55 and 69. The listener is meant for a farm's own network, so bounded memory without resets counts more.
+[A fixed window](bug-grpc-upload-window-is-64-kib.md) has since removed this cost.
 
 **Test.** `GrpcFixture.UploadsSurviveAPauseOfTheServer`, which failed in 4 of 5 runs without the fix.

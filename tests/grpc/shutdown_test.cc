@@ -1,5 +1,6 @@
 // The end of calls and connections.
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include "grpc_fixture.h"
 #include "http/http_client.h"
@@ -137,6 +138,37 @@ TEST_F(GrpcShutdownTest, SaturatedListenerClosesStalledConnections) {
   EXPECT_EQ(wait_for_logged_status(), "1");
   EXPECT_EQ(GrpcClient(url_, {.timeout = kCommandTimeout}).get_capabilities().code,
             StatusCode::kOk);
+}
+
+TEST_F(GrpcShutdownTest, SaturatedListenerClosesAClientThatSendsOnlyPings) {
+  start_gateway("--http-idle-timeout=1h", "--access-log", log_path_);
+  std::vector<HttpClient> clients;
+  while (clients.size() < 11) clients.push_back(open_calls(100));
+  const std::jthread pinger([&](const std::stop_token& stop_token) {
+    const std::string ping = encode_frame(6, 0, 0, std::string(8, 'p'));
+    for (; !stop_token.stop_requested(); std::this_thread::sleep_for(std::chrono::seconds(1))) {
+      for (const HttpClient& client : clients)
+        send(client.get_socket(), ping.data(), ping.size(), MSG_NOSIGNAL);
+    }
+  });
+  ASSERT_TRUE(wait_until([&] { return !read_file(log_path_).empty(); }, kCommandTimeout));
+  EXPECT_EQ(GrpcClient(url_, {.timeout = kCommandTimeout}).get_capabilities().code,
+            StatusCode::kOk);
+}
+
+TEST_F(GrpcShutdownTest, AnnouncesTheReceiveWindowForStreamsAndTheConnection) {
+  constexpr uint32_t kInitialConnectionWindowSize = 65535;
+  start_gateway();
+  const HttpClient client = open_calls(0);
+  const std::string setting = std::string{0, 4} + encode_number(rpc::kReceiveWindowSize);
+  const std::string window_update =
+      encode_frame(8, 0, 0, encode_number(rpc::kReceiveWindowSize - kInitialConnectionWindowSize));
+  EXPECT_TRUE(wait_until([&] {
+    std::string input(4096, '\0');
+    recv(client.get_socket(), input.data(), input.size(), MSG_PEEK | MSG_DONTWAIT);
+    return input.find(setting) != std::string::npos &&
+           input.find(window_update) != std::string::npos;
+  }));
 }
 
 TEST_F(GrpcShutdownTest, RefusesACallFromAWebPage) {

@@ -193,6 +193,17 @@ bool Server::is_saturated() {
   return idle_worker_count_ == 0 && worker_count_ == kMaxCallCount;
 }
 
+// Each waiting call reports once a second, so the reports of one second count the calls.
+size_t Server::count_stalled_call(const std::string& peer_name) {
+  const auto now = std::chrono::steady_clock::now();
+  const std::lock_guard lock(worker_mutex_);
+  if (now - stall_count_time_ >= std::chrono::seconds(1)) {
+    stall_count_time_ = now;
+    stall_counts_.clear();
+  }
+  return ++stall_counts_[peer_name.substr(0, peer_name.rfind(':'))];
+}
+
 // The library reports only whole messages, so the connection's traffic stands for partial ones.
 bool Server::should_keep_waiting(const ServerCall& call, std::chrono::seconds wait_duration) {
   const std::string peer_name = call.get_peer_name();
@@ -201,7 +212,10 @@ bool Server::should_keep_waiting(const ServerCall& call, std::chrono::seconds wa
   const auto idle_timeout = listener_.options.idle_timeout;
   if (!is_saturated())
     return idle_duration < idle_timeout && wait_duration / kMaxIdleTimeoutCount < idle_timeout;
-  if (idle_duration < kSaturatedIdleTimeout) return wait_duration < idle_timeout;
+  const bool is_dominant_client =
+      wait_duration >= kSaturatedIdleTimeout && count_stalled_call(peer_name) > kMaxCallCount / 2;
+  if (idle_duration < kSaturatedIdleTimeout && !is_dominant_client)
+    return wait_duration < idle_timeout;
   // A cancellation would wait for the pending write, and would leave the connection's queued calls.
   peers_.shut_down_socket(peer_name);
   return false;

@@ -61,6 +61,8 @@ class Server {
   void run_worker();
   void serve_call(ServerCall& transport_call);
   bool is_saturated();
+  // Returns how many calls of that peer's address have been counted in the current second.
+  size_t count_stalled_call(const std::string& peer_name);
   bool should_keep_waiting(const ServerCall& call, std::chrono::seconds wait_duration);
 
   Listener listener_;
@@ -75,7 +77,9 @@ class Server {
   const CallServices services_{store_, listener_.authorizer, read_queue_, change_queue_};
   std::stop_source stop_source_;
   std::atomic<bool> is_drained_ = false;
-  std::mutex worker_mutex_;  // Guards the two counts.
+  std::mutex worker_mutex_;  // Guards the next four members.
+  std::map<std::string, size_t> stall_counts_;
+  std::chrono::steady_clock::time_point stall_count_time_;
   size_t worker_count_ = 0;
   size_t idle_worker_count_ = 0;
   ThreadGroup workers_;

@@ -36,6 +36,8 @@ struct Status {
 // The default of every gRPC library, which clients therefore assume.
 inline constexpr size_t kMaxRequestSize = size_t{4} << 20;
 inline constexpr size_t kMaxResponseSize = size_t{16} << 20;
+// What a connection may have in flight, and what the library buffers for a call that does not read.
+inline constexpr size_t kReceiveWindowSize = size_t{1536} << 10;
 
 // Used by one thread, which must call finish_call().
 class ServerCall {

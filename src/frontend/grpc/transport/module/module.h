@@ -12,5 +12,7 @@ std::unique_ptr<Channel> open_channel(const ChannelOptions& options);
 // Takes the bytes without a copy.
 grpc::ByteBuffer make_buffer(std::string message);
 void copy_buffer(const grpc::ByteBuffer& buffer, std::string& message);
+// Gives each later connection of this process, and each of its streams, kReceiveWindowSize.
+void set_fixed_receive_window();
 
 }  // namespace poolfs::rpc

@@ -13,8 +13,9 @@
 namespace poolfs::rpc {
 namespace {
 
-// Near this limit, the library cancels calls. It has one request for each of 1,024 calls.
-constexpr size_t kMaxReceiveMemory = 1024 * kMaxRequestSize;
+// Near this limit, the library cancels calls. It has one request and one window for each of 1,024
+// calls.
+constexpr size_t kMaxReceiveMemory = 1024 * (kMaxRequestSize + kReceiveWindowSize);
 constexpr int kMaxStreamsPerConnection = 128;
 constexpr int kHandshakeTimeoutMilliseconds = 20'000;
 
@@ -166,9 +167,6 @@ class LibraryServer final : public ServerTransport {
         static_cast<int>(std::min<int64_t>(options_.idle_timeout.count(), INT_MAX)));
     // By default, the library disconnects a client that has --grpc_keepalive_time below 5 minutes.
     builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
-    // Keeps the flow control windows at 64 KiB, plus the message that a call is reading. The probe
-    // would grow them to megabytes, which each call buffers while it waits for the pool.
-    builder.AddChannelArgument(GRPC_ARG_HTTP2_BDP_PROBE, 0);
     builder.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
     server_ = builder.BuildAndStart();
   }
@@ -222,6 +220,7 @@ class LibraryServer final : public ServerTransport {
 }  // namespace
 
 std::unique_ptr<ServerTransport> start_server(TransportOptions options) {
+  set_fixed_receive_window();
   auto server = std::make_unique<LibraryServer>(std::move(options));
   return server->is_started() ? std::move(server) : nullptr;
 }
