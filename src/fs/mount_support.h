@@ -58,6 +58,8 @@ class MountSupport {
   // Makes this host publish its traffic for `poolfs top`. The front ends record their requests in
   // the result, which lives as long as `file_system`.
   static TrafficMeter& start_traffic_recording(FileSystem& file_system);
+  // The caller has read `prefix`, the start of `file`, and will read the rest in order.
+  static void start_read_ahead(File& file, std::span<std::byte> prefix);
   // Counts a request that has failed outside a transaction as an error of the cache tree `tree`.
   static void record_tree_error(FileSystem& file_system, uint16_t tree);
   // FileSystem::get_space_usage() for each partition. A pool without partitions has one.

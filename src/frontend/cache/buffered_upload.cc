@@ -5,6 +5,20 @@
 #include "frontend/cache/bazel_path.h"
 
 namespace poolfs {
+namespace {
+
+constexpr size_t kMaxWritesPerUpload = 4;
+// A pipelined write holds a worker while it waits, which its predecessor may need.
+constexpr size_t kMaxPipelinedWriteCount = 4;
+constexpr std::chrono::milliseconds kPredecessorTimeout{200};
+
+AdmissionQueue::Slot try_acquire_pipeline_slot() {
+  static std::atomic<uint64_t> waiter_count;
+  static AdmissionQueue queue(kMaxPipelinedWriteCount, waiter_count);
+  return queue.try_acquire_slot();
+}
+
+}  // namespace
 
 BufferedUpload::BufferedUpload(CacheRequest request, std::optional<uint64_t> size,
                                std::string signature)
@@ -16,7 +30,7 @@ BufferedUpload::BufferedUpload(CacheRequest request, std::optional<uint64_t> siz
 }
 
 BufferedUpload::~BufferedUpload() {
-  if (write_.valid()) write_.wait();
+  for (const Write& write : writes_) write.result.wait();
   if (!upload_->has_open_file()) return;
   const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
   upload_.reset();
@@ -30,7 +44,7 @@ Result<void> BufferedUpload::check_condition() {
 
 Result<void> BufferedUpload::check_space(uint64_t size) {
   if (!upload_->needs_space_check(size)) return {};
-  TRY(finish_write());
+  TRY(finish_writes());
   const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
   return upload_->check_space(size);
 }
@@ -48,7 +62,11 @@ std::span<std::byte> BufferedUpload::get_append_buffer() {
 Result<void> BufferedUpload::append_data(std::span<const std::byte> data) {
   TRY(check_space(received_size_ + data.size()));
   while (!data.empty()) {
-    if (get_append_buffer().empty()) TRY(start_write());
+    if (get_append_buffer().empty()) {
+      const std::span<const std::byte> full_part = get_buffered_data();
+      TRY(start_write());
+      if (verifier_) verifier_->add_data(full_part);
+    }
     const std::span<std::byte> space = get_append_buffer();
     const auto part = data.first(std::min(data.size(), space.size()));
     if (part.data() != space.data()) std::memcpy(space.data(), part.data(), part.size());
@@ -59,17 +77,50 @@ Result<void> BufferedUpload::append_data(std::span<const std::byte> data) {
   return {};
 }
 
+Result<void> BufferedUpload::finish_writes(size_t remaining_count) {
+  for (; writes_.size() > remaining_count; writes_.pop_front())
+    TRY(Result<void>(writes_.front().result.get()));
+  return {};
+}
+
+Result<void> BufferedUpload::write_part(uint64_t offset, std::span<const std::byte> data,
+                                        const WriteResult& predecessor,
+                                        AdmissionQueue::Slot pipeline_slot) {
+  const auto wait_for_predecessor = [&] {
+    return !predecessor.valid() ||
+           (predecessor.wait_for(kPredecessorTimeout) == std::future_status::ready &&
+            predecessor.get());
+  };
+  Result<bool> is_written = false;
+  if (const auto slot = pipeline_slot ? request_.queue.try_acquire_slot() : nullptr)
+    is_written = upload_->try_write_pipelined_part(offset, data, wait_for_predecessor);
+  pipeline_slot.reset();
+  if (predecessor.valid()) TRY(Result<void>(predecessor.get()));
+  if (TRY(std::move(is_written))) return {};
+  const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
+  return upload_->write_part(data);
+}
+
 Result<void> BufferedUpload::start_write() {
-  TRY(finish_write());
+  TRY(finish_writes(kMaxWritesPerUpload - 1));
+  AdmissionQueue::Slot pipeline_slot =
+      request_.store.is_remote() ? try_acquire_pipeline_slot() : nullptr;
+  if (!pipeline_slot) TRY(finish_writes());
   const std::span<const std::byte> data = get_buffered_data();
-  write_buffer_ = std::exchange(buffer_, {});
-  buffered_size_ = 0;
-  // The default policy defers the write to finish_write() if no thread can be started.
-  write_ = std::async([this, data] {
+  const uint64_t offset = received_size_ - data.size();
+  if (offset == 0) {
     const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
-    return upload_->write_part(data);
+    TRY(upload_->open_file());
+  }
+  WriteResult predecessor = writes_.empty() ? WriteResult() : writes_.back().result;
+  // The default policy defers the write to its first get() if no thread can be started. The task
+  // moves its arguments out, since the result keeps the task, and so would keep all predecessors.
+  WriteResult result = std::async([this, offset, data, predecessor = std::move(predecessor),
+                                   pipeline_slot = std::move(pipeline_slot)]() mutable {
+    return write_part(offset, data, std::exchange(predecessor, {}), std::move(pipeline_slot));
   });
-  if (verifier_) verifier_->add_data(data);
+  writes_.push_back({std::exchange(buffer_, {}), std::move(result)});
+  buffered_size_ = 0;
   return {};
 }
 
@@ -79,7 +130,8 @@ Result<void> BufferedUpload::commit_object() {
     const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
     if (!TRY(find_action_cache(request_))) return match;
   }
-  TRY(finish_write());
+  if (!writes_.empty() && buffered_size_ > 0 && request_.store.is_remote()) TRY(start_write());
+  TRY(finish_writes());
   const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
   return upload_->commit_object(get_buffered_data());
 }

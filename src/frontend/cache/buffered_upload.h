@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <future>
 
 #include "frontend/cache/buffer_budget.h"
@@ -9,7 +10,8 @@
 namespace poolfs {
 
 // An Upload that takes data in pieces of any size, and stores each part while the next arrives. It
-// verifies the digest of a Bazel blob, and holds a slot of the queue only while it uses the pool.
+// verifies the digest of a Bazel blob, and holds slots of the queue only while it uses the pool.
+// See journal/pipelined-uploads.md.
 class BufferedUpload {
  public:
   // See UploadOptions for `size` and `signature`.
@@ -28,11 +30,20 @@ class BufferedUpload {
   Result<void> commit_object();
 
  private:
+  using WriteResult = std::shared_future<Result<void>>;
+  struct Write {
+    BufferBudget::Buffer buffer;
+    WriteResult result;  // Is ready only after those of all earlier writes.
+  };
+
   std::span<const std::byte> get_buffered_data() const {
     return buffer_.get_bytes().first(buffered_size_);
   }
   Result<void> start_write();
-  Result<void> finish_write() { return write_.valid() ? write_.get() : Result<void>(); }
+  Result<void> write_part(uint64_t offset, std::span<const std::byte> data,
+                          const WriteResult& predecessor, AdmissionQueue::Slot pipeline_slot);
+  // Waits until at most `remaining_count` writes are in progress.
+  Result<void> finish_writes(size_t remaining_count = 0);
 
   CacheRequest request_;
   std::optional<DigestVerifier> verifier_;
@@ -41,9 +52,7 @@ class BufferedUpload {
   uint64_t received_size_ = 0;
   BufferBudget::Buffer buffer_;  // At most kMaxWholeFileSize bytes.
   size_t buffered_size_ = 0;
-  BufferBudget::Buffer write_buffer_;  // Of `write_`.
-  // Runs while the next buffer is received. Its destructor waits, so it is the last member.
-  std::future<Result<void>> write_;
+  std::deque<Write> writes_;  // In the order of their parts.
 };
 
 }  // namespace poolfs

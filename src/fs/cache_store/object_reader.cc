@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "fs/cache_store/object_location.h"
+#include "fs/mount_support.h"
 
 namespace poolfs {
 namespace {
@@ -39,6 +40,11 @@ Result<ObjectReader> ObjectReader::open(FileSystem& file_system, const Caller& c
   if (!reader.content_.attributes.is_immutable)
     reader.digests_.push_back({0, reader.content_.read_size, compute_hash(reader.get_prefix())});
   return reader;
+}
+
+void ObjectReader::start_read_ahead() {
+  if (file_ && content_.read_size < get_size())
+    MountSupport::start_read_ahead(*file_, get_prefix());
 }
 
 std::string ObjectReader::format_version_tag() const {

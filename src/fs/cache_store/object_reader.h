@@ -30,6 +30,8 @@ class ObjectReader {
   Result<void> hash_range(const Caller& caller, uint64_t offset, uint64_t end_offset,
                           std::span<std::byte> buffer);
   std::span<std::byte> get_prefix() const { return {prefix_, content_.read_size}; }
+  // For a caller that will read everything after the prefix. Call it before any read_part().
+  void start_read_ahead();
   // For an object that exceeds its prefix. read_part() then reads those bytes again.
   void discard_prefix() {
     prefix_buffer_.reset();

@@ -33,6 +33,16 @@ class Upload {
 
   // Stores a part of the object other than the last.
   Result<void> write_part(std::span<const std::byte> data);
+  // Takes the file of an object with several parts. write_part() does so too.
+  Result<void> open_file() { return file_.open_file(/*is_last=*/false); }
+  // Like write_part() for 1 to kMaxWholeFileSize bytes at `offset`, after open_file() and
+  // check_space(). It may run beside the calls for earlier parts. `wait_for_predecessor` must
+  // return within a bounded time, and true only if all those calls have ended. If the result is
+  // false, the caller must use write_part() after them.
+  Result<bool> try_write_pipelined_part(uint64_t offset, std::span<const std::byte> data,
+                                        FunctionRef<bool()> wait_for_predecessor) {
+    return file_.try_append_pipelined(offset, data, wait_for_predecessor);
+  }
   // Publishes the object atomically as an immutable file, and creates missing directories. Without
   // earlier parts, up to kMaxWholeFileSize bytes take one transaction.
   Result<void> commit_object(std::span<const std::byte> last_data);

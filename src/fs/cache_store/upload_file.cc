@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
+#include "fs/ops/pipelined_append.h"
 #include "fs/ops/publish.h"
 
 namespace poolfs {
@@ -11,6 +12,8 @@ namespace {
 // Sharing costs an upload three more round trips. It is skipped for an object below this fraction
 // of the pool, of which a hundred copies take a quarter of the space that eviction keeps free.
 constexpr uint64_t kMinSharedSizeDivisor = 4096;
+// In a partitioned pool, announcements lock the numbers from here on, which no inode has.
+constexpr uint64_t kFirstAnnouncementInode = kOverlayInodeBit / 2;
 
 // Sharing is optional, so only the end of a wait for the pool fails the upload.
 template <typename T>
@@ -72,9 +75,20 @@ Result<std::optional<File>> UploadFile::open_published_file() const {
   return open_shared_file(object->inode);
 }
 
-Result<std::optional<File>> UploadFile::open_announced_file(File& root, uint64_t key) const {
-  const auto lock = TRY(discard_permanent_error(
-      root.find_conflicting_lock(access_.caller, make_announcement(key, LockType::kShared))));
+File UploadFile::make_lock_handle(uint64_t key) const {
+  Volume& volume = *access_.file_system.volume_;
+  const Layout& layout = volume.get_layout();
+  auto handle = std::make_unique<OpenFile>(volume, O_PATH);
+  handle->attributes.inode =
+      layout.is_partitioned()
+          ? InodeNumber{kFirstAnnouncementInode + key % layout.get_partition_count()}
+          : kRootInode;
+  return File(std::move(handle));
+}
+
+Result<std::optional<File>> UploadFile::open_announced_file(uint64_t key) const {
+  const auto lock = TRY(discard_permanent_error(make_lock_handle(key).find_conflicting_lock(
+      access_.caller, make_announcement(key, LockType::kShared))));
   if (!lock || !*lock) return std::nullopt;
   return open_shared_file(InodeNumber{(*lock)->owner});
 }
@@ -85,17 +99,17 @@ Result<File> UploadFile::open_or_announce_file(std::span<const std::byte> next_d
     if (auto file = TRY(open_published_file())) return std::move(*file);
   }
   File new_file = TRY(create_file());
-  File root = TRY(access_.file_system.open(access_.caller, kRootInode, O_PATH));
   const uint64_t key = compute_key(next_data);
+  File lock_handle = make_lock_handle(key);
   const FileLock lock =
       make_announcement(key, LockType::kExclusive, new_file.get_initial_attributes().inode);
-  const Result<void> result = root.set_lock(access_.caller, lock, /*should_wait=*/false);
+  const Result<void> result = lock_handle.set_lock(access_.caller, lock, /*should_wait=*/false);
   if (result) {
-    announcements_.push_back(std::move(root));
+    announcements_.push_back(std::move(lock_handle));
     return new_file;
   }
   if (is_temporary(result.error())) return tl::make_unexpected(result.error());
-  std::optional<File> file = TRY(open_announced_file(root, key));
+  std::optional<File> file = TRY(open_announced_file(key));
   // The announcer may have finished since set_lock().
   if (!file && is_first_file) file = TRY(open_published_file());
   return std::move(file).value_or(std::move(new_file));
@@ -108,8 +122,7 @@ Result<uint64_t> UploadFile::load_stored_size() {
     return TRY(access_.file_system.get_attributes(access_.caller, inode)).size;
   }
   if (!should_share()) return 0;
-  File root = TRY(access_.file_system.open(access_.caller, kRootInode, O_PATH));
-  const std::optional<File> file = TRY(open_announced_file(root, compute_key({})));
+  const std::optional<File> file = TRY(open_announced_file(compute_key({})));
   return file ? file->get_initial_attributes().size : 0;
 }
 
@@ -153,14 +166,37 @@ Result<void> UploadFile::replace_file(std::span<const std::byte> next_data, bool
   const bool has_announced = !announcements_.empty();
   File file = TRY(may_share ? open_or_announce_file(next_data) : create_file());
   if (!TRY(copy_prefix(file))) return replace_file(next_data, /*may_share=*/false);
-  if (has_announced && file_) previous_files_.push_back(std::move(*file_));
-  file_ = std::move(file);
+  if (has_announced && file_) previous_files_.push_back(std::move(file_));
+  file_ = std::make_shared<File>(std::move(file));
   return {};
+}
+
+Result<void> UploadFile::open_file(bool is_last) {
+  if (file_) return {};
+  TRY(replace_file({}, !is_last && should_share()));
+  if (file_->was_created() && access_.file_system.is_remote()) pipelined_file_ = file_;
+  return {};
+}
+
+// Only after `wait_for_predecessor` has returned true does no other thread use `file_` and `size_`.
+Result<bool> UploadFile::try_append_pipelined(uint64_t offset, std::span<const std::byte> data,
+                                              FunctionRef<bool()> wait_for_predecessor) {
+  const std::shared_ptr<File> file = pipelined_file_.lock();
+  if (!file || !*allows_pipelining_) return false;
+  const auto can_commit = [&] {
+    return wait_for_predecessor() && file_ == file && size_ == offset;
+  };
+  if (!TRY(try_pipelined_append(*file->state_, access_.caller, offset, data, can_commit))) {
+    *allows_pipelining_ = false;
+    return false;
+  }
+  size_ += data.size();
+  return true;
 }
 
 // Both loops end, since no other upload knows a file that was not announced.
 Result<void> UploadFile::append_data(std::span<const std::byte> data, bool is_last) {
-  if (!file_) TRY(replace_file({}, !is_last && should_share()));
+  TRY(open_file(is_last));
   for (bool may_share = true; !TRY(append_or_compare(*file_, size_, data)); may_share = false)
     TRY(replace_file(data, may_share));
   size_ += data.size();

@@ -8,11 +8,14 @@
 //    An upload that finds other bytes moves to another file, and copies its prefix there.
 // 3. The commit requires that the file has exactly `size_` bytes.
 // 4. No upload waits for another. Whichever has a part first appends it.
-// 5. The creator of a file *announces* it by a byte-range lock on the root directory, whose offset
-//    is a hash of the upload and whose owner is the file's inode number. By the invariants above, a
-//    missing or wrong announcement costs only space.
+// 5. The creator of a file *announces* it by a byte-range lock, whose offset is a hash of the
+//    upload and whose owner is the file's inode number. The hash also selects the lock's partition.
+//    By the invariants above, a missing or wrong announcement costs only space.
 #pragma once
 
+#include <atomic>
+
+#include "common/function_ref.h"
 #include "fs/cache_store/object_location.h"
 
 namespace poolfs {
@@ -27,13 +30,18 @@ class UploadFile {
         signature_(std::move(signature)) {}
 
   const ObjectAccess& get_access() const { return access_; }
-  bool is_open() const { return file_.has_value(); }
+  bool is_open() const { return file_ != nullptr; }
   bool has_signature() const { return !signature_.empty(); }
   uint64_t get_size() const { return size_; }
   // Returns the number of bytes of the object that a racing upload may have stored already.
   // An earlier object of that name does not count, since its bytes probably differ.
   Result<uint64_t> load_stored_size();
 
+  // Creates or finds the file, unless that has happened.
+  Result<void> open_file(bool is_last);
+  // See Upload::try_write_pipelined_part().
+  Result<bool> try_append_pipelined(uint64_t offset, std::span<const std::byte> data,
+                                    FunctionRef<bool()> wait_for_predecessor);
   Result<void> append_data(std::span<const std::byte> data, bool is_last);
   // Creates the missing directories, and gives the content its name. Follows append_data().
   Result<void> publish_file(PublishCondition condition);
@@ -48,7 +56,9 @@ class UploadFile {
   // publication by this caller could have created.
   Result<std::optional<File>> open_shared_file(InodeNumber inode) const;
   Result<std::optional<File>> open_published_file() const;
-  Result<std::optional<File>> open_announced_file(File& root, uint64_t key) const;
+  Result<std::optional<File>> open_announced_file(uint64_t key) const;
+  // Returns a handle that can only lock, in the partition of `key`.
+  File make_lock_handle(uint64_t key) const;
   Result<File> open_or_announce_file(std::span<const std::byte> next_data);
 
   // Moves the first `size_` bytes to another file. `next_data` will follow them.
@@ -63,10 +73,14 @@ class UploadFile {
   std::optional<uint64_t> declared_size_;
   std::string signature_;
   uint64_t size_ = 0;
-  std::optional<File> file_;
+  std::shared_ptr<File> file_;
+  // The first file, if this upload has created it on a remote host. Constant after open_file().
+  std::weak_ptr<File> pipelined_file_;
+  // Cleared by the first pipelined append that fails, since each one sends its data in vain.
+  std::unique_ptr<std::atomic<bool>> allows_pipelining_ = std::make_unique<std::atomic<bool>>(true);
   // The files that this upload has left. Their announcements stay valid for later uploads.
-  std::vector<File> previous_files_;
-  std::vector<File> announcements_;  // Handles of the root directory, each with one lock.
+  std::vector<std::shared_ptr<File>> previous_files_;
+  std::vector<File> announcements_;  // Each has one lock.
 };
 
 }  // namespace poolfs

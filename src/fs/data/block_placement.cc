@@ -8,7 +8,7 @@ constexpr uint64_t kStripeBlockCount = kMaxAtomicWriteSize / kBlockSize;
 constexpr uint64_t kMinRotatedBlockCount = 32;
 
 PartitionIndex get_preferred_partition(const Layout& layout, const Inode& inode, BlockRange range) {
-  uint64_t distance = range.first / kStripeBlockCount;
+  uint64_t distance = range.first / std::max(kStripeBlockCount, range.end - range.first);
   if (layout.places_inodes_at_random()) {
     distance = range.first + range.end;
   } else if (range.first < kFirstRotatedBlock || range.end - range.first < kMinRotatedBlockCount) {

@@ -56,11 +56,10 @@ Result<std::span<const std::byte>> merge_block(Context& context, const Inode& in
   return bytes;
 }
 
-// Replaces the blocks that `data` touches. inode.record.size still bounds their old content.
-Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uint64_t offset,
-                          std::span<const std::byte> data,
-                          DataLifetime lifetime = DataLifetime::kAttempt,
-                          Priority priority = Priority::kNormal) {
+// Returns new blocks for those that `data` touches. inode.record.size bounds their old content.
+Result<ExtentVector> stage_blocks(Context& context, const Inode& inode, uint64_t new_size,
+                                  uint64_t offset, std::span<const std::byte> data,
+                                  DataLifetime lifetime, Priority priority) {
   const auto stage_bytes = [&](uint64_t unit, std::span<const std::byte> bytes) {
     const PoolOffset target = context.layout.get_unit(Heap::kData, unit);
     stage_block_checksums(context, unit, bytes);
@@ -105,7 +104,16 @@ Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uin
     extents.push_back({static_cast<uint32_t>(block), units.count, to_integer(target)});
     block += units.count;
   }
-  return replace_extents(context, inode, range, extents);
+  return extents;
+}
+
+Result<void> write_blocks(Context& context, Inode& inode, uint64_t new_size, uint64_t offset,
+                          std::span<const std::byte> data,
+                          DataLifetime lifetime = DataLifetime::kAttempt,
+                          Priority priority = Priority::kNormal) {
+  const ExtentVector extents =
+      TRY(stage_blocks(context, inode, new_size, offset, data, lifetime, priority));
+  return replace_extents(context, inode, get_block_range(offset, offset + data.size()), extents);
 }
 
 // Zeroes a range inside one block, unless that block is a hole or unwritten.
@@ -246,6 +254,27 @@ Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
   if (new_size > inode.record.size) TRY(prepare_growth(context, inode, new_size, offset));
   TRY(write_blocks(context, inode, new_size, offset, data, lifetime));
   inode.record.size = new_size;
+  return {};
+}
+
+Result<ExtentVector> stage_appended_data(Context& context, InodeNumber number, uint64_t offset,
+                                         std::span<const std::byte> data) {
+  Inode expected_inode{};
+  expected_inode.record.size = offset;
+  expected_inode.entry.hash.partition = context.layout.get_home_partition(number);
+  return stage_blocks(context, expected_inode, offset + data.size(), offset, data,
+                      DataLifetime::kOperation, Priority::kNormal);
+}
+
+Result<void> append_staged_data(Context& context, Inode& inode, uint64_t offset, size_t size,
+                                std::span<const Extent> extents) {
+  if (inode.record.size != offset || inode.record.has_flag(kHasExcessBlocks) ||
+      inode.record.has_reserved_overwrites() || TRY(has_spare_blocks(context, inode))) {
+    return make_error(ErrorKind::kPreconditionFailed);
+  }
+  context.effects.written_size += size;
+  TRY(replace_extents(context, inode, get_block_range(offset, offset + size), extents));
+  inode.record.size += size;
   return {};
 }
 

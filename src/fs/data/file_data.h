@@ -26,6 +26,13 @@ enum class DataLifetime { kAttempt, kOperation };
 Result<void> write_data(Context& context, Inode& inode, uint64_t offset,
                         std::span<const std::byte> data,
                         DataLifetime lifetime = DataLifetime::kAttempt);
+// write_data() with kOperation in two steps, for an append at a multiple of kBlockSize. The first
+// does not load the inode. The second fails with ErrorKind::kPreconditionFailed unless the file
+// ends at `offset`, and has no excess or reserved blocks.
+Result<ExtentVector> stage_appended_data(Context& context, InodeNumber number, uint64_t offset,
+                                         std::span<const std::byte> data);
+Result<void> append_staged_data(Context& context, Inode& inode, uint64_t offset, size_t size,
+                                std::span<const Extent> extents);
 // Replaces a written block with `data`, which has all its bytes below the size. It reads nothing of
 // the old block, and frees it, so it works on a full pool (R8).
 Result<void> replace_block(Context& context, Inode& inode, uint64_t block,

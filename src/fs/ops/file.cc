@@ -46,8 +46,7 @@ Result<size_t> read_part(OpenFile& file, const Caller& caller, uint64_t offset,
   });
 }
 
-Result<size_t> read_immutable_part(OpenFile& file, const Caller& caller, uint64_t offset,
-                                   std::span<std::byte> buffer) {
+ReadAhead& get_read_ahead(OpenFile& file) {
   std::call_once(file.read_ahead_creation, [&file] {
     file.read_ahead = std::make_unique<ReadAhead>(
         file.attributes.size, file.volume.get_read_ahead_budget(),
@@ -55,7 +54,12 @@ Result<size_t> read_immutable_part(OpenFile& file, const Caller& caller, uint64_
           return read_part(file, {.stop_token = token}, chunk_offset, chunk);
         });
   });
-  const Result<size_t> prefix = file.read_ahead->read_prefix(offset, buffer, caller.stop_token);
+  return *file.read_ahead;
+}
+
+Result<size_t> read_immutable_part(OpenFile& file, const Caller& caller, uint64_t offset,
+                                   std::span<std::byte> buffer) {
+  const Result<size_t> prefix = get_read_ahead(file).read_prefix(offset, buffer, caller.stop_token);
   if (!prefix) return translate_error(prefix.error(), caller.stop_token);
   const size_t count = *prefix;
   const uint64_t end = offset + count;
@@ -196,6 +200,12 @@ bool File::was_created() const { return state_->was_created; }
 
 void MountSupport::track_content_version(File& file, std::atomic<uint64_t>& version) {
   file.state_->tracked_versions.push_back(&version);
+}
+
+// ReadAhead has no chunk at offset 0 yet, so it only starts those after `prefix`.
+void MountSupport::start_read_ahead(File& file, std::span<std::byte> prefix) {
+  if (file.state_->attributes.is_immutable && file.state_->volume.is_remote())
+    std::ignore = get_read_ahead(*file.state_).read_prefix(0, prefix, {});
 }
 
 Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::byte> buffer) {

@@ -61,7 +61,11 @@ Result<void> stream_blob(const Instance& instance, const Digest& digest, uint64_
   ObjectReader blob = TRY(instance.open_blob(digest, bytes));
   slot.reset();
   const uint64_t end_offset = offset + stream.get_remaining_size();
-  if (offset > 0 || end_offset < digest.size) blob.limit_to_range(end_offset);
+  if (offset > 0 || end_offset < digest.size) {
+    blob.limit_to_range(end_offset);
+  } else {
+    blob.start_read_ahead();
+  }
   if (offset == end_offset) return stream.add_bytes({});
   if (offset < blob.get_prefix().size()) TRY(stream.add_bytes(blob.get_prefix().subspan(offset)));
   while (stream.get_remaining_size() > 0) {

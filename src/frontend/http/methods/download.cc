@@ -131,6 +131,7 @@ Result<Response> try_download_object(const RequestHead& head, const Request& req
   }
   if (*selection)
     TRY(object.hash_range(request.caller, range.offset, range.end_offset, buffer.get_bytes()));
+  if (large_buffer && !*selection && !is_unmodified) object.start_read_ahead();
   Response response{.status = is_unmodified ? status::kNotModified : status::kOk,
                     .size = is_unmodified ? 0 : range.end_offset - range.offset};
   response.source = std::make_unique<Download>(request, std::move(buffer), std::move(large_buffer),
