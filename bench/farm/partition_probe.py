@@ -10,7 +10,6 @@ import itertools
 import os
 import random
 import time
-from pathlib import Path
 
 from rendezvous import sleep_until
 
@@ -21,19 +20,29 @@ REQUEST_CYCLE = [("PUT", 201), ("GET", 200), ("GET", 200), ("DELETE", 204), ("GE
 Sample = tuple[int, float, float, str, str]
 
 
-def select_names(directory: Path, prefix: str, partition_count: int) -> list[str]:
-    """Returns a name for each partition. The pool must be under half full, since otherwise a new
+def select_paths(port: int, prefix: str, partition_count: int) -> list[str]:
+    """Returns a path for each partition. The pool must be under half full, since otherwise a new
     inode can avoid the partition of its name.
     """
-    names: dict[int, str] = {}
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=30)
+
+    def send_request(method: str, path: str) -> str:
+        connection.request(method, path, b"probe" if method == "PUT" else None)
+        response = connection.getresponse()
+        response.read()
+        if response.status >= 300:
+            raise RuntimeError(f"{method} {path} has status {response.status}")
+        return response.getheader("ETag", "")
+
+    paths: dict[int, str] = {}
     for index in range(50 * partition_count):
-        path = directory / f"{prefix}-{index}.o"
-        path.touch()
-        names.setdefault(path.stat().st_ino % partition_count, path.name)
-        path.unlink()
-        if len(names) == partition_count:
-            return [names[partition] for partition in range(partition_count)]
-    raise RuntimeError(f"the names of {directory} reach only the partitions {sorted(names)}")
+        path = f"{prefix}-{index}.o"
+        _, entity_tag, _ = [send_request(method, path) for method in ("PUT", "HEAD", "DELETE")]
+        # "poolfs-POOL-INODE-VERSION". In contrast, st_ino is not the inode number.
+        paths.setdefault(int(entity_tag.split("-")[2], 16) % partition_count, path)
+        if len(paths) == partition_count:
+            return [paths[partition] for partition in range(partition_count)]
+    raise RuntimeError(f"the names of {prefix} reach only the partitions {sorted(paths)}")
 
 
 def probe_partition(partition: int, port: int, path: str, start_time: float,

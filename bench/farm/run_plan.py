@@ -136,12 +136,16 @@ class Machine:
             wait_until(is_redundant, 150, f"all copies of {step.name}")
 
     def run_select(self, step: Arguments) -> None:
-        if self.is_host:
-            system = self.systems[step.name]
+        group = self.groups[step.name]
+        system = self.systems[group["system"]]
+        partition_count = 0
+        if self.host_index == 0:
             status = daemons.read_pool_status(system, self.options.token_file)
-            with self.mount_temporarily(system) as root:
-                system["probe_names"] = partition_probe.select_names(
-                    root / "cache/probe", str(self.host_index), len(status["partitions"]))
+            partition_count = len(status["partitions"])
+        partition_count = self.peers.scatter_values(lambda _: partition_count)
+        if self.is_host:
+            system["probe_paths"] = partition_probe.select_paths(
+                group["ports"][0], f"/cache/probe/{self.host_index}", partition_count)
 
     def run_join(self, step: Arguments) -> None:
         system, slot = self.systems[step.system], allocate_slot(self.groups, step.name)
@@ -239,9 +243,9 @@ class Machine:
         with ThreadPoolExecutor(80) as executor:
             probes = [executor.submit(partition_probe.probe_partition, partition,
                                       group["ports"][partition % healthy_count],
-                                      f"/cache/probe/{name}", start_time, step.seconds)
-                      for partition, name in enumerate(
-                          system["probe_names"] if step.probe and self.is_host else [])]
+                                      path, start_time, step.seconds)
+                      for partition, path in enumerate(
+                          system["probe_paths"] if step.probe and self.is_host else [])]
             if self.is_host:
                 bench = executor.submit(
                     run_command, *self.make_bench_command(step), f"--start-at={start_time}",
