@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -80,6 +81,9 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start_replica(
   TRY(server->open_port(options));
   ServerContext& context = server->context_;
   configuration.options.process_id = context.process->arbiter.get_run_id();
+  // A machine has as many backups as primaries.
+  if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0)
+    configuration.options.descriptor_budget = limit.rlim_cur / 2 / options.primary_count;
   std::shared_ptr<DirtyFlag> dirty_flag;
   std::unique_ptr<PageSumsFile> page_sums;
   if (server->pool_) {

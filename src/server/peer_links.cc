@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxQueuedRequestCount = 8;
 // The Replica has shorter timeouts of its own.
 constexpr std::chrono::hours kLogSocketTimeout{1};
+// From this size on, the bytes of a log fill their packets, and are worth a wake-up.
+constexpr size_t kMinBulkLogSize = size_t{64} << 10;
 
 }  // namespace
 
@@ -60,9 +62,41 @@ LogLink::LogLink(std::mutex& mutex, const std::string& address, const TokenKey& 
 
 bool LogLink::append_bytes(std::span<const std::byte> bytes) {
   if (is_closed()) return false;
-  const bool was_empty = unsent_bytes_.empty();
+  const bool had_due_bytes = has_due_bytes();
   unsent_bytes_.insert(unsent_bytes_.end(), bytes.begin(), bytes.end());
-  return was_empty;
+  return !had_due_bytes && has_due_bytes();
+}
+
+bool LogLink::has_due_bytes() const {
+  return !is_sending_ && !unsent_bytes_.empty() &&
+         (!is_paced_ || !awaits_answer_ || unsent_bytes_.size() >= kMinBulkLogSize);
+}
+
+std::span<const std::byte> LogLink::begin_send() {
+  outgoing_bytes_.clear();
+  outgoing_bytes_.swap(unsent_bytes_);
+  is_sending_ = true;
+  awaits_answer_ |= !outgoing_bytes_.empty();
+  return outgoing_bytes_;
+}
+
+void LogLink::flush_and_unlock(std::unique_lock<std::mutex>& lock) {
+  bool needs_sender = false;
+  if (has_due_bytes() && !is_closed() && socket_ >= 0 && unsent_bytes_.size() < kMinBulkLogSize) {
+    const std::span<const std::byte> bytes = begin_send();
+    lock.unlock();
+    const ssize_t size = send(socket_, bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    lock.lock();
+    // The sender waits for space in the socket, or repeats the error and reports it.
+    const auto remainder = bytes.subspan(std::max<ssize_t>(size, 0));
+    unsent_bytes_.insert(unsent_bytes_.begin(), remainder.begin(), remainder.end());
+    if (!remainder.empty()) awaits_answer_ = false;
+    is_sending_ = false;
+    needs_sender = is_closed() || callbacks_.may_produce_bytes();
+  }
+  needs_sender |= has_due_bytes();
+  lock.unlock();
+  if (needs_sender) wake_sender();
 }
 
 void LogLink::report_close() {
@@ -82,18 +116,25 @@ Result<void> LogLink::send_log(const std::string& address, const TokenKey& key) 
     const std::scoped_lock lock(mutex_);
     report_close();
   });
-  ByteBuffer bytes;
-  bool has_produced = false;
-  do {
-    bytes.clear();
-    if (std::exchange(has_produced, false)) callbacks_.prepare_bytes();
-    std::unique_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
+  socket_ = socket;
+  for (bool is_sent = true; is_sent;) {
+    bool has_produced = false;
     work_added_.wait(lock, [&] {
+      if (is_sending_) return false;
       has_produced = !is_closed() && callbacks_.produce_bytes();
-      return is_closed() || has_produced || !unsent_bytes_.empty();
+      return is_closed() || has_produced || has_due_bytes();
     });
-    bytes.swap(unsent_bytes_);
-  } while (!is_closed() && send_all(socket, bytes));
+    if (is_closed()) break;
+    const std::span<const std::byte> bytes = begin_send();
+    lock.unlock();
+    is_sent = send_all(socket, bytes).has_value();
+    if (has_produced) callbacks_.prepare_bytes();
+    lock.lock();
+    is_sending_ = false;
+  }
+  socket_ = -1;
+  lock.unlock();
   shutdown(socket, SHUT_RDWR);
   return {};
 }
@@ -104,12 +145,14 @@ Result<void> LogLink::receive_frames(int socket) {
     const ssize_t size = TEMP_FAILURE_RETRY(recv(socket, space.data(), space.size(), 0));
     if (size <= 0) return make_error(ECONNRESET);
     std::span<const std::byte>& bytes = buffer.add_received_bytes(static_cast<size_t>(size));
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     if (is_closed()) return {};
+    awaits_answer_ = false;
     while (const std::optional<Frame> frame = TRY(take_frame(bytes))) {
       TRY(callbacks_.handle_frame(*frame));
     }
     if (callbacks_.may_produce_bytes()) work_added_.notify_one();
+    flush_and_unlock(lock);
   }
 }
 

@@ -66,18 +66,31 @@ class LogLink final : public PeerLink {
 
   LogLink(std::mutex& mutex, const std::string& address, const TokenKey& key, Callbacks callbacks);
 
-  // If this returns true, call wake_sender().
+  // If this returns true, call wake_sender() or flush_and_unlock().
   [[nodiscard]] bool append_bytes(std::span<const std::byte> bytes);
   // Does not require the mutex.
   void wake_sender() { work_added_.notify_one(); }
+  // Sends a few bytes on this thread, which saves the sender's wake-up. Does not wait for the peer.
+  void flush_and_unlock(std::unique_lock<std::mutex>& lock);
+  // A paced link sends a few bytes only after the peer has answered the previous ones.
+  void set_paced(bool is_paced) { is_paced_ = is_paced; }
 
  private:
+  bool has_due_bytes() const;
+  // Takes `unsent_bytes_`, and sets `is_sending_`. The result is valid while that is set.
+  std::span<const std::byte> begin_send();
   Result<void> send_log(const std::string& address, const TokenKey& key);
   Result<void> receive_frames(int socket);
   void report_close();
 
   const Callbacks callbacks_;
   ByteBuffer unsent_bytes_;
+  ByteBuffer outgoing_bytes_;
+  // One thread sends `outgoing_bytes_` without the mutex. `socket_` stays open meanwhile.
+  bool is_sending_ = false;
+  int socket_ = -1;
+  bool is_paced_ = false;
+  bool awaits_answer_ = false;  // The backup answers all bytes that it receives.
   std::jthread thread_;
 };
 

@@ -25,38 +25,47 @@ class ReplicaDriver::Lock {
   ~Lock() {
     driver_.wake_released_sessions();
     driver_.current_lock_ = nullptr;
-    lock_.unlock();
-    if (link_to_wake_) link_to_wake_->wake_sender();
+    if (link_to_flush_) link_to_flush_->flush_and_unlock(lock_);
   }
 
-  // A wake-up is a system call, and the woken thread needs the mutex at once.
-  bool try_defer_wakeup(const std::shared_ptr<LogLink>& link) {
-    if (link_to_wake_) return false;
-    link_to_wake_ = link;
+  // The step may append further bytes, and the system call must not hold the mutex.
+  bool try_defer_flush(const std::shared_ptr<LogLink>& link) {
+    if (link_to_flush_) return false;
+    link_to_flush_ = link;
     return true;
   }
 
  private:
   ReplicaDriver& driver_;
   std::unique_lock<std::mutex> lock_;
-  std::shared_ptr<LogLink> link_to_wake_;
+  std::shared_ptr<LogLink> link_to_flush_;
 };
 
 class ReplicaDriver::Stream final : public LogStream {
  public:
   Stream(ReplicaDriver& driver, std::shared_ptr<LogLink> link)
       : driver_(driver), link_(std::move(link)) {}
-  ~Stream() override { link_->close_link(); }
+  ~Stream() override {
+    if (is_busy_) --driver_.busy_log_count_;
+    link_->close_link();
+  }
 
   void append_bytes(std::span<const std::byte> bytes) override {
     if (!link_->append_bytes(bytes)) return;
     Lock* lock = driver_.current_lock_;
-    if (lock == nullptr || !lock->try_defer_wakeup(link_)) link_->wake_sender();
+    if (lock == nullptr || !lock->try_defer_flush(link_)) link_->wake_sender();
+  }
+
+  void set_busy(bool is_busy) override {
+    if (std::exchange(is_busy_, is_busy) == is_busy) return;
+    link_->set_paced(is_busy);
+    driver_.busy_log_count_ += is_busy ? 1 : -1;
   }
 
  private:
   ReplicaDriver& driver_;
   const std::shared_ptr<LogLink> link_;
+  bool is_busy_ = false;
 };
 
 ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const TokenKey& key,

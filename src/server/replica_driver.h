@@ -56,6 +56,8 @@ class ReplicaDriver : private ReplicaEnvironment {
   void exclude_partner(uint64_t process_id);
   // An event loop has had a queue for a long time. Takes no lock.
   void record_backlog() { has_backlog_.store(true, std::memory_order_relaxed); }
+  // See LoadMonitor. Takes no lock.
+  bool is_busy() const { return busy_log_count_.load(std::memory_order_relaxed) != 0; }
 
   // For the sessions of hosts. Each fails with ECANCELED unless this replica is the primary, and
   // in the run `run_id`.
@@ -107,6 +109,7 @@ class ReplicaDriver : private ReplicaEnvironment {
 
   uint64_t generate_id() override { return generate_random_id(); }
   std::vector<std::string> list_arbiters() override { return arbiter_addresses_; }
+  uint64_t count_pollers() override { return address_handlers_.size(); }
   void send_request(const std::string& address, ByteBuffer request) override;
   std::unique_ptr<LogStream> open_log(const std::string& address, uint64_t log_id) override;
   void notify_subscriber(uint64_t subscriber_id) override;
@@ -119,6 +122,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   const std::unique_ptr<PageSumsFile> page_sums_;
   const std::unique_ptr<TruncationGuard> page_sums_guard_;
   std::atomic<bool> has_backlog_ = false;
+  std::atomic<int> busy_log_count_ = 0;
 
   std::mutex mutex_;
   Lock* current_lock_ = nullptr;  // Null while a link holds `mutex_`.

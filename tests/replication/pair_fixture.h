@@ -6,6 +6,7 @@
 #include "pool/remote/replicas/control_client.h"
 #include "replication_fixture.h"
 #include "stream_proxy.h"
+#include "tools/replicas/replica_service.h"
 
 namespace poolfs::test {
 
@@ -38,6 +39,7 @@ class PairFixture : public testing::Test {
             "--advertise=" + machine.peer_link.get_address(),
             "--peer=" + get_partner(machine).peer_link.get_address(),
             "--arbiter=" + arbiter_port_.get_address(),
+            fmt::format("--busy-rate={}", busy_rate_),
             fmt::format("--failover-timeout={}s", failover_timeout_.count())};
   }
   void start_machine(Machine& machine) { machine.server.start_process(get_arguments(machine)); }
@@ -88,6 +90,7 @@ class PairFixture : public testing::Test {
 
   TemporaryDirectory directory_;
   std::chrono::seconds failover_timeout_ = std::chrono::hours(1);  // A kill needs no timeout.
+  uint64_t busy_rate_ = ReplicaServiceOptions().busy_batch_rate;
   ReservedPort arbiter_port_;
   TestServer arbiter_;
   Machine first_{directory_.get_path() / "first"};

@@ -272,6 +272,12 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
   add_size_option(command, "--copy-window", options.copy_window_size,
                   "Bytes that a catch-up sends per round trip, divided among the members of a "
                   "machine. More is faster, and delays other traffic");
+  command
+      .add_option("--busy-rate", options.busy_batch_rate,
+                  "Requests per second, divided among the members of a machine, above which a "
+                  "primary saves packets and adds a round trip. 0 disables that")
+      ->check(CLI::Range(0, 1'000'000'000))
+      ->capture_default_str();
 
   command.option_defaults()->group("Options for a new pool, which must stay the same afterwards");
   const size_t own_option_count = command.get_options().size();

@@ -14,7 +14,8 @@ ByteBuffer encode_status(const ReplicaStatus& status) {
 
 Result<ReplicaStatus> decode_status(const Frame& frame) {
   std::string text;
-  ReplicaStatus status{TRY(decode_message<ReplicaStatusFields>(FrameType::kStatus, frame, text))};
+  ReplicaStatus status{TRY(decode_message<ReplicaStatusFields>(
+      FrameType::kStatus, frame, text, offsetof(ReplicaStatusFields, poller_count)))};
   if (status.role > ReplicaRole::kUnreplicated || status.record.state > FileState::kDamaged) {
     return make_error(EPROTO, "the status has an unknown role or file state");
   }

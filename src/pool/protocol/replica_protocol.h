@@ -88,6 +88,9 @@ struct ReplicaStatusFields {
   PartnerState partner_state = PartnerState::kNormal;
   uint32_t is_overloaded = 0;  // Requests queue in this server, although it runs without stalls.
   uint64_t active_level = 0;   // Of the pool, if the file is a complete copy of member 0.
+  // From level 1 on.
+  uint64_t poller_count = 0;       // The open connections that have requested a status.
+  uint64_t descriptor_budget = 0;  // This replica's share of its process's limit. 0 is unknown.
 
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
   bool can_accept_log() const {
@@ -152,6 +155,9 @@ struct BatchRefusal {
 // - kLoggedResult needs kApplied.
 // - kCleanResult, for a batch that read only acknowledged bytes and cannot write, needs kCurrent in
 //   answer to a query that the host sent after its call began.
+//
+// A busy primary ignores the route. Its kBusyResult is valid by itself, like a kBatchResult, and
+// asks the host to send no route and no query until the next kBatchResult.
 struct BackupRoute {
   uint64_t log_id = 0;
   uint64_t subscriber_id = 0;  // The ID of the host's connection to the backup.

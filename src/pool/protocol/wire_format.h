@@ -56,6 +56,7 @@ enum class FrameType : uint8_t {
   kScrubReply,
   kLogPage,       // Between servers.
   kBatchRefusal,  // From a replica to a host.
+  kBusyResult,    // From level 1 on. See BackupRoute.
 };
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.
@@ -188,17 +189,20 @@ ByteBuffer make_frame(FrameType type, const T& message, std::string_view text = 
   return buffer;
 }
 
-// Both forms skip the fields that a later level has appended to a structure.
+// Both forms skip the fields that a later level has appended to a structure. An earlier level may
+// omit the fields after `min_size`, which then keep their default values.
 template <WireValue T>
-Result<T> decode_message(FrameType expected_type, const Frame& frame, std::string& text) {
+Result<T> decode_message(FrameType expected_type, const Frame& frame, std::string& text,
+                         size_t min_size = sizeof(T)) {
   TRY(expect_frame_type(frame, expected_type));
+  const auto size = TRY(FrameReader(frame.body).read_value<decltype(T::message_size)>());
+  if (size < min_size)
+    return make_error(EPROTO, "message_size is {}, but must be at least {}", size, min_size);
   FrameReader reader(frame.body);
-  T message = TRY(reader.read_value<T>());
-  if (message.message_size < sizeof(T)) {
-    return make_error(EPROTO, "message_size is {}, but must be at least {}", message.message_size,
-                      sizeof(T));
-  }
-  TRY(reader.read_bytes(std::exchange(message.message_size, sizeof(T)) - sizeof(T)));
+  T message;
+  std::memcpy(static_cast<void*>(&message), TRY(reader.read_bytes(size)).data(),
+              std::min(size, sizeof(T)));
+  message.message_size = sizeof(T);
   const std::span<const std::byte> bytes = reader.read_remainder();
   text.assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   return message;

@@ -65,7 +65,8 @@ RequestOutcome BatchCoalescer::execute_batch(std::span<PoolOperation> batch, uin
     lock.unlock();
     return execute_alone(batch, epoch, stop_token);
   }
-  window_.record_arrival(batch_count_++);
+  direct_window_.record_arrival(batch_count_);
+  busy_window_.record_arrival(batch_count_++);
   if (!next_group_) {
     if (may_exceed_window() || get_next_send_time() <= get_time_()) {
       if (auto permit = limiter_.try_acquire_permit(RequestKind::kSmall))
@@ -87,17 +88,17 @@ RequestOutcome BatchCoalescer::execute_alone(std::span<PoolOperation> batch, uin
 }
 
 BatchCoalescer::Clock::time_point BatchCoalescer::get_next_send_time() const {
-  const std::optional<size_t> limit = window_.get_request_limit();
+  const std::optional<size_t> limit = window_->get_request_limit();
   if (!limit || send_times_.size() + 1 < *limit) return {};
   if (send_times_.size() < *limit) return gather_deadline_;
   const auto stall_time = std::min<Clock::duration>(
-      kRoundTripsPerStall * window_.get_recent_round_trip(), kMaxStallTime);
+      kRoundTripsPerStall * window_->get_recent_round_trip(), kMaxStallTime);
   return std::max(gather_deadline_, send_times_[send_times_.size() - *limit] + stall_time);
 }
 
 bool BatchCoalescer::may_exceed_window() const {
   if (!UrgentScope::is_thread_urgent()) return false;
-  const std::optional<size_t> limit = window_.get_request_limit();
+  const std::optional<size_t> limit = window_->get_request_limit();
   return !limit || send_times_.size() < *limit + kExtraUrgentRequestCount;
 }
 
@@ -171,7 +172,10 @@ RequestOutcome BatchCoalescer::send_request(Lock& lock, RequestLimiter::Permit p
   lock.lock();
   send_times_.erase(std::ranges::lower_bound(send_times_, send_time));
   batch_count_ -= batch_count;
-  if (outcome.result) window_.record_round_trip(send_time, end_time);
+  if (outcome.result) {
+    window_ = outcome.is_primary_busy ? &busy_window_ : &direct_window_;
+    window_->record_round_trip(send_time, end_time);
+  }
   // Only the first reply after a request sets the deadline, so that later ones cannot postpone it.
   if (gather_deadline_ <= last_send_time_) {
     gather_deadline_ =

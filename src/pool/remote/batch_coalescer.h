@@ -70,9 +70,12 @@ class BatchCoalescer {
   RequestLimiter limiter_;
 
   std::mutex mutex_;
-  CongestionWindow window_;
-  std::vector<Clock::time_point> send_times_;  // Of the requests in flight, in ascending order.
-  size_t batch_count_ = 0;                     // In flight or in `next_group_`.
+  // The replies of a busy primary take longer even without a queue, so they have their own window.
+  CongestionWindow direct_window_;
+  CongestionWindow busy_window_;
+  CongestionWindow* window_ = &direct_window_;  // That of the latest reply.
+  std::vector<Clock::time_point> send_times_;   // Of the requests in flight, in ascending order.
+  size_t batch_count_ = 0;                      // In flight or in `next_group_`.
   Clock::time_point last_send_time_{};
   std::shared_ptr<Group> next_group_;
   // The threads that the last reply woke usually send again at once. A request that fills the

@@ -58,6 +58,8 @@ struct RemotePool::Transport {
 
   void record_request(Clock::duration latency, size_t size, const RequestOutcome& outcome) {
     meter.record_request(latency, size, !outcome.result && outcome.result.error().code != EINTR);
+    if (const ReplicaLocator* locator = connector.get_locator())
+      coalescer.get_limiter().set_limit(locator->get_request_limit());
   }
 
   ServerConnector& connector;

@@ -8,6 +8,7 @@
 //    So no wait for a permit can form a cycle, or last as long as another server's outage.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <list>
 #include <memory>
@@ -16,6 +17,11 @@
 namespace poolfs {
 
 inline constexpr size_t kMaxRequestCount = 8;
+// One for each RequestKind.
+inline constexpr size_t kMinRequestLimit = 3;
+
+// Returns the limit with which `host_count` hosts fit into the descriptors of a replica.
+size_t choose_request_limit(uint64_t descriptor_budget, uint64_t host_count);
 
 enum class RequestKind : uint8_t {
   kSmall,
@@ -31,6 +37,9 @@ class RequestLimiter {
     void operator()(RequestLimiter* limiter) const { limiter->release_permit(kind); }
   };
   using Permit = std::unique_ptr<RequestLimiter, PermitReleaser>;
+
+  // From kMinRequestLimit to kMaxRequestCount. It affects only later permits.
+  void set_limit(size_t limit) { limit_.store(limit, std::memory_order_relaxed); }
 
   // Returns null if acquire_permit() would wait.
   Permit try_acquire_permit(RequestKind kind);
@@ -48,10 +57,12 @@ class RequestLimiter {
   bool try_count_request(RequestKind kind);
   void release_permit(RequestKind kind);
 
+  std::atomic<size_t> limit_ = kMaxRequestCount;
   std::mutex mutex_;
   size_t request_count_ = 0;
   size_t small_request_count_ = 0;
-  std::list<Waiter*> waiters_;  // try_count_request() would fail for each.
+  size_t started_request_count_ = 0;
+  std::list<Waiter*> waiters_;  // try_count_request() has failed for each since the last release.
 };
 
 }  // namespace poolfs

@@ -123,7 +123,7 @@ RequestOutcome SocketPool::finish_attempt(StartedRequest& request,
   const bool is_stopped = stop_token.stop_requested();
   if (result) {
     if (!is_stopped) release_socket(std::move(request.lease));
-    return {std::move(result)};
+    return {.result = std::move(result), .is_primary_busy = request.is_primary_busy};
   }
   const uint64_t socket_id =
       request.lease.empty() ? 0 : request.lease.front().identity.connection_id;
@@ -153,18 +153,28 @@ Result<size_t> SocketPool::receive_result(StartedRequest& request,
   const FrameType result_type = frame.type;
   const bool is_provisional = request.backup && (result_type == FrameType::kCleanResult ||
                                                  result_type == FrameType::kLoggedResult);
-  if (is_provisional) frame.type = FrameType::kBatchResult;
+  request.is_primary_busy = request.wait && result_type == FrameType::kBusyResult;
+  if (is_provisional || request.is_primary_busy) frame.type = FrameType::kBatchResult;
   const uint64_t position = TRY(decode_batch_result(frame, operations));
   if (is_provisional) {
     TRY(confirm_result(request, result_type, stop_token));
-  } else if (request.backup) {
-    request.wait->record_backup_failure();  // The primary has closed that log.
+  } else if (request.wait) {
+    request.wait->record_busy_state(request.is_primary_busy);
+    if (request.backup) release_unused_backup(request);
   }
   if (!connector_.record_reply({connection.run_id, position})) {
     return make_error(ECONNRESET, "the result is from a previous server process");
   }
   connection.socket.release_frame();
   return find_failed_index(operations);
+}
+
+// A primary that is not busy ignores a route only if it has closed that log.
+void SocketPool::release_unused_backup(StartedRequest& request) {
+  const int primary_socket = request.lease.front().connection.socket.get_descriptor();
+  if (request.is_primary_busy && request.backup->discard_answer(primary_socket))
+    return request.wait->return_backup_socket(std::move(*request.backup));
+  request.wait->record_backup_failure();
 }
 
 Result<void> SocketPool::confirm_result(StartedRequest& request, FrameType result_type,
@@ -178,9 +188,9 @@ Result<void> SocketPool::confirm_result(StartedRequest& request, FrameType resul
   // The primary holds the result of an empty batch until every earlier batch is safe.
   ByteBuffer empty_batch;
   TRY(encode_batch({}, empty_batch));
-  return expect_frame_type(
-      TRY(socket.exchange_frames(empty_batch, kMaxControlBodySize, stop_token)),
-      FrameType::kBatchResult);
+  const Frame reply = TRY(socket.exchange_frames(empty_batch, kMaxControlBodySize, stop_token));
+  if (reply.type == FrameType::kBusyResult) return {};
+  return expect_frame_type(reply, FrameType::kBatchResult);
 }
 
 Result<SocketPool::SocketLease> SocketPool::acquire_socket(uint64_t epoch,

@@ -26,6 +26,7 @@ namespace poolfs {
 struct RequestOutcome {
   Result<size_t> result;          // As from PoolConnection::execute().
   uint64_t broken_socket_id = 0;  // If not 0, the request may still execute on this socket.
+  bool is_primary_busy = false;   // The reply has then also waited for the log.
 };
 
 // Thread-safe.
@@ -48,6 +49,7 @@ class SocketPool {
     ReplicaLocator::WaitScope wait{};
     std::optional<BackupSocket> backup{};
     std::optional<BatchRefusal> refusal{};  // Received in place of the result.
+    bool is_primary_busy = false;
   };
 
   SocketPool(ServerConnector& connector, uint64_t incarnation)
@@ -82,6 +84,7 @@ class SocketPool {
                                 const std::stop_token& stop_token);
   Result<size_t> receive_result(StartedRequest& request, std::span<PoolOperation> operations,
                                 const std::stop_token& stop_token);
+  static void release_unused_backup(StartedRequest& request);
   static Result<void> confirm_result(StartedRequest& request, FrameType result_type,
                                      const std::stop_token& stop_token);
 

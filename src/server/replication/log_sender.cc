@@ -166,11 +166,14 @@ Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
     acknowledged_ = unacknowledged_.front();
     unacknowledged_.pop_front();
   }
+  load_.record_round_trip(appended_.batch_count - acknowledged_.batch_count);
   silent_tick_count_ = unacknowledged_tick_count_ = 0;
   return {};
 }
 
 bool LogSender::handle_tick() {
+  load_.handle_tick();
+  stream_->set_busy(load_.is_busy());
   return ++silent_tick_count_ <= options_.timeout_tick_count &&
          ++unacknowledged_tick_count_ <= options_.get_long_timeout();
 }

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 
+#include "server/replication/load_monitor.h"
 #include "server/replication/page_exchange.h"
 #include "server/replication/replica_environment.h"
 #include "server/replication/replica_file.h"
@@ -42,6 +43,11 @@ class LogSender {
     return page_requests_.get_first_unanswered_mark_id();
   }
 
+  // For each batch of a host, also if it needs no record.
+  void record_batch() {
+    ++appended_.batch_count;
+    load_.record_batch();
+  }
   void append_effects(std::span<const Effect> effects, const LogPoint& point,
                       uint64_t subscriber_id);
   void append_heartbeat();
@@ -78,6 +84,7 @@ class LogSender {
     TicketId ticket_id;
     uint64_t hash_count = 0;
     uint64_t chunk_count = 0;
+    uint64_t batch_count = 0;
   };
 
   void begin_record(FrameType type, size_t body_size);
@@ -100,6 +107,7 @@ class LogSender {
   std::deque<Prefix> unacknowledged_;      // One for each record.
   std::deque<uint64_t> requested_chunks_;  // They differ, and have not been appended.
   PageRequests page_requests_{checksum_};
+  LoadMonitor load_{options_.min_busy_batches_per_tick};
   uint64_t silent_tick_count_ = 0;
   uint64_t unacknowledged_tick_count_ = 0;
 };

@@ -37,6 +37,7 @@ void PrimaryRun::ensure_run_stored() {
 
 Result<ReplyPlan> PrimaryRun::finish_batch(std::span<const PoolOperation> operations,
                                            bool can_write, const BackupRoute& route) {
+  if (backup_log_) backup_log_->record_batch();
   TRY(collect_effects(can_write ? operations : std::span<const PoolOperation>()));
   const uint64_t position = history_.get_position();
   if (backup_log_ && !waits_for_join() && route.log_id == backup_log_->get_log_id()) {

@@ -246,6 +246,8 @@ Result<ByteBuffer> Replica::handle_status_request(const Frame& frame) {
   }
   ReplicaStatus status = get_status();
   status.request_id = request.request_id;
+  status.poller_count = environment_.count_pollers();
+  status.descriptor_budget = options_.descriptor_budget;
   return encode_status(status);
 }
 

@@ -26,6 +26,8 @@ struct ReplicaOptions {
   uint64_t max_sent_chunk_count = 8;
   // A primary holds the replies to writes while its join's log is this far behind.
   uint64_t max_backlog_size = uint64_t{32} << 20;
+  uint64_t min_busy_batches_per_tick = 0;  // As in LoadMonitor.
+  uint64_t descriptor_budget = 0;          // For the status.
 
   // For events that delay no host, or that follow another timeout.
   uint32_t get_long_timeout() const { return 5 * timeout_tick_count; }
@@ -37,6 +39,8 @@ class LogStream {
  public:
   virtual ~LogStream() = default;
   virtual void append_bytes(std::span<const std::byte> bytes) = 0;
+  // While the primary is busy, small records wait for the acknowledgement of the previous packet.
+  virtual void set_busy(bool is_busy) = 0;
 };
 
 // No function waits, or calls the Replica.
@@ -47,6 +51,8 @@ class ReplicaEnvironment {
   // Never 0, and never a value that any process has had before.
   virtual uint64_t generate_id() = 0;
   virtual std::vector<std::string> list_arbiters() = 0;
+  // As ReplicaStatusFields::poller_count.
+  virtual uint64_t count_pollers() = 0;
   // A request and its reply may be lost, delayed, reordered or duplicated.
   virtual void send_request(const std::string& address, ByteBuffer request) = 0;
   virtual std::unique_ptr<LogStream> open_log(const std::string& address, uint64_t log_id) = 0;

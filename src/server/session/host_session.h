@@ -81,6 +81,7 @@ class HostSession {
       control_;  // Takes over after the ClientHello of a control connection.
   // Of a host's connection to a replica.
   uint64_t run_id_ = 0;
+  bool accepts_busy_results_ = false;
   BackupRoute route_;
   uint64_t required_sequence_ = 0;  // Not 0 while the output is held.
 };

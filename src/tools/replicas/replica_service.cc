@@ -107,6 +107,8 @@ Result<void> ReplicaService::restart_server() {
       static_cast<uint32_t>(options_.failover_timeout / kTickPeriod);
   configuration.options.max_sent_chunk_count =
       std::max<uint64_t>(options_.copy_window_size / configuration.options.chunk_size, 1);
+  configuration.options.min_busy_batches_per_tick = divide_up(
+      options_.busy_batch_rate, std::chrono::seconds(options_.server.primary_count) / kTickPeriod);
   server_ = TRY(MemoryServer::start_replica(stored.pool, options_.server, key_, configuration));
   server_->get_replica()->set_arbiters(options_.arbiter_addresses);
   return {};

@@ -23,6 +23,7 @@ struct ReplicaServiceOptions {
   bool prefers_primary_role = false;
   std::chrono::milliseconds failover_timeout{400};
   uint64_t copy_window_size = uint64_t{1} << 20;
+  uint64_t busy_batch_rate = 6000;  // Per second, of all primaries of this process. 0 is infinite.
   // Called while neither replica has a file. Creates the member at `path`, or fails with EAGAIN.
   // After ERANGE, which means that the pool has no such member, it is not called again.
   std::function<Result<void>()> create_member{};

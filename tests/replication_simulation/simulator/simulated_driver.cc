@@ -16,6 +16,7 @@ class SimulatedDriver::SocketStream final : public LogStream {
   explicit SocketStream(std::shared_ptr<Socket> socket) : socket_(std::move(socket)) {}
 
   void append_bytes(std::span<const std::byte> bytes) override { socket_->send_all(bytes); }
+  void set_busy(bool /*is_busy*/) override {}
 
  private:
   const std::shared_ptr<Socket> socket_;

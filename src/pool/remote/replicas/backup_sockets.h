@@ -23,6 +23,10 @@ class BackupSocket {
   // Waits briefly for the answers that a result of `result_type` needs, or until `primary_socket`
   // is closed. After a failure the result is unconfirmed, and this socket unusable.
   Result<void> confirm_result(FrameType result_type, int primary_socket);
+  // The same for a result that needs no confirmation. It only receives the answer to the query.
+  Result<void> discard_answer(int primary_socket) {
+    return has_query_ ? confirm_result(FrameType::kCleanResult, primary_socket) : Result<void>();
+  }
 
  private:
   BackupSocket(ClientSocket socket, const BackupRoute& route)

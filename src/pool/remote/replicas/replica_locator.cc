@@ -9,9 +9,15 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kStallTimeout{100};
-constexpr milliseconds kFastPollPeriod{20};
+// All hosts of a member stall at once. The fast period grows with their number, so that their polls
+// do not saturate the replica that must take over. See journal/poll-rate.md.
+constexpr std::chrono::microseconds kFastPollPeriodPerPoller{160};
+constexpr milliseconds kMinFastPollPeriod{20};
+// Below half of the default failover timeout, after which a request for a handover expires.
+constexpr milliseconds kMaxFastPollPeriod{160};
 // While there is no backup. One lost machine puts up to ten members into that state, on every host.
-constexpr milliseconds kDegradedPollPeriod{250};
+constexpr milliseconds kMinDegradedPollPeriod{250};
+constexpr int kFastPeriodsPerDegradedPeriod = 6;
 constexpr milliseconds kSlowPollPeriod{1000};
 // Beyond this count the slow period grows, so that the polls of an idle host do not. No
 // announcement is lost meanwhile, since it waits in the socket.
@@ -99,7 +105,7 @@ void ReplicaLocator::search_primary(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   ++search_count_;
   for (Server& server : servers_) server.poller.schedule_run();
-  status_received_.wait_for(lock, stop_token, kFastPollPeriod,
+  status_received_.wait_for(lock, stop_token, choose_fast_poll_period(),
                             [this, previous = primary_] { return primary_ != previous; });
 }
 
@@ -124,6 +130,7 @@ bool ReplicaLocator::is_stalled() const {
 }
 
 std::optional<BackupSocket> ReplicaLocator::take_backup_socket() {
+  if (is_primary_busy_.load(std::memory_order_relaxed)) return std::nullopt;
   std::optional<BackupSocket> socket = backup_sockets_.take_socket();
   if (!socket && backup_sockets_.needs_socket()) {
     const std::scoped_lock lock(mutex_);
@@ -149,9 +156,24 @@ bool ReplicaLocator::should_poll(const Server& server) const {
   return primary_ == nullptr || get_status(*primary_) == nullptr;
 }
 
+// A replica that has just started knows fewer hosts than its partner.
+uint64_t ReplicaLocator::count_hosts() const {
+  uint64_t count = 0;
+  for (const Server& server : servers_) count = std::max(count, server.poller_count);
+  return count;
+}
+
+milliseconds ReplicaLocator::choose_fast_poll_period() const {
+  const auto period = kFastPollPeriodPerPoller * static_cast<uint32_t>(count_hosts());
+  return std::clamp(duration_cast<milliseconds>(period), kMinFastPollPeriod, kMaxFastPollPeriod);
+}
+
 milliseconds ReplicaLocator::choose_poll_period() {
-  if (primary_ == nullptr || is_stalled()) return kFastPollPeriod;
-  if (!backup_sockets_.has_log()) return kDegradedPollPeriod;
+  if (primary_ == nullptr || is_stalled()) return choose_fast_poll_period();
+  if (!backup_sockets_.has_log()) {
+    return std::max(kMinDegradedPollPeriod,
+                    kFastPeriodsPerDegradedPeriod * choose_fast_poll_period());
+  }
   const int partition_count = identity_.is_partitioned != 0 ? identity_.member_count : 0;
   return std::max(kSlowPollPeriod, kSlowPollPeriod * partition_count / kPartitionsPerSlowPeriod);
 }
@@ -169,7 +191,7 @@ ReplicaLocator::Clock::time_point ReplicaLocator::run_poller(Server& server,
   lock.lock();
   // The pollers of all members run at the same times, so that their thread wakes up once for all.
   const Clock::time_point now = Clock::now();
-  return std::min(now + choose_poll_period(),
+  return std::min(std::max(server.poll_time + choose_poll_period(), now + kMinFastPollPeriod),
                   now + kStallTimeout - now.time_since_epoch() % kStallTimeout);
 }
 
@@ -189,11 +211,14 @@ void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_tok
   }
   if (status) {
     server.numeric_address = client.get_numeric_address();
+    server.poller_count = status->poller_count;
     for (const std::string& address : status->peer_addresses) add_server(address, false);
   }
   for (const std::string& address : client.take_announced_addresses()) add_server(address, false);
   server.status = std::move(status);
   select_roles(server);
+  if (const ReplicaStatus* latest = get_status(server); latest != nullptr && primary_ == &server)
+    request_limit_ = choose_request_limit(latest->descriptor_budget, count_hosts());
   update_latest_pair();
   if (ring_ && identity_.is_known()) exchange_ring_addresses(server);
   status_received_.notify_all();

@@ -10,6 +10,7 @@
 
 #include "pool/remote/replicas/backup_sockets.h"
 #include "pool/remote/replicas/ring_directory.h"
+#include "pool/remote/request_limiter.h"
 #include "pool/remote/round_trip_average.h"
 #include "pool/remote/task_scheduler.h"
 
@@ -46,9 +47,17 @@ class ReplicaLocator {
   // Of the latest pair of a primary and its backup, or of the listed addresses until there is one.
   std::vector<ServerRoundTrip> list_round_trips();
 
+  // For the RequestLimiter.
+  size_t get_request_limit() const { return request_limit_.load(std::memory_order_relaxed); }
+
   WaitScope begin_wait();
   void record_progress() { progress_time_.store(Clock::now(), std::memory_order_relaxed); }
 
+  // Of the latest result that the primary has confirmed itself.
+  void record_busy_state(bool is_busy) {
+    is_primary_busy_.store(is_busy, std::memory_order_relaxed);
+  }
+  // Returns nothing while the primary is busy.
   std::optional<BackupSocket> take_backup_socket();
   void return_backup_socket(BackupSocket socket) {
     backup_sockets_.return_socket(std::move(socket));
@@ -65,6 +74,7 @@ class ReplicaLocator {
     bool is_in_latest_pair;
     std::optional<Result<ReplicaStatus>> status;  // Empty until the first poll has ended.
     std::string numeric_address;
+    uint64_t poller_count = 0;  // Of the latest status that has arrived.
     RoundTripAverage round_trip;
     // Only `poller` uses these three.
     ControlClient client;
@@ -81,6 +91,8 @@ class ReplicaLocator {
   // These require `mutex_`.
   void add_server(const std::string& address, bool is_listed);
   bool should_poll(const Server& server) const;
+  uint64_t count_hosts() const;
+  std::chrono::milliseconds choose_fast_poll_period() const;
   std::chrono::milliseconds choose_poll_period();
   void select_roles(Server& server);
   void update_latest_pair();
@@ -92,6 +104,8 @@ class ReplicaLocator {
   const std::shared_ptr<TaskScheduler> scheduler_;
   std::atomic<uint32_t> wait_count_ = 0;
   std::atomic<Clock::time_point> progress_time_{};
+  std::atomic<bool> is_primary_busy_ = false;
+  std::atomic<size_t> request_limit_ = kMaxRequestCount;
   BackupSocketPool backup_sockets_;
 
   std::mutex mutex_;
