@@ -69,6 +69,4 @@ That rename therefore needs every partition, and takes about 4 requests to each.
 Two of the four defect patches survived the random seeds: each needs another host's change between two particular accesses.
 `PartitionTransactionTest` now pauses one commit over two words at every access, and catches them.
 
-The older patch `r11-abandoned-commit-is-not-resolved` stopped failing `OutagePointTest` in the same period, and I have not found the change that caused that.
-With the patch, only the case `CreateUnnamedFile` behaves differently: it does not end. The patch now names a direct test of two words in two partitions,
-so no test shows any more that this defect is detected in a pool with one partition.
+The older patch `r11-abandoned-commit-is-not-resolved` stopped failing `OutagePointTest` in the same period, for [a reason in that test](bug-outage-points-share-one-random-length.md).

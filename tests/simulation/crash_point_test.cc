@@ -268,7 +268,13 @@ TEST_P(OutagePointTest, TimedOutChangePrecedesTheNextCall) {
        access_index += kSamplingPeriod * get_partitioned_sampling_period()) {
     Scenario scenario(true);
     Host& host = scenario.victim_host;
-    scenario.run_victim(GetParam().prepare, access_index, [&] { host.process.begin_outage(); });
+    scenario.run_victim(GetParam().prepare, access_index, [&] {
+      // The next random numbers decide how much of the batch still arrives. Every scenario has the
+      // same seed, so without this they would all choose the same length.
+      for (uint64_t count = 0; count < access_index; ++count)
+        scenario.cluster.get_random().generate_below(2);
+      host.process.begin_outage();
+    });
     is_stopped = host.process.has_outage();
     host.process.end_outage();
     if (host.file_system) scenario.victim.execute(make_operation(kGetAttributes, kRootInode));
