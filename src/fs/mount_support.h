@@ -74,6 +74,11 @@ class MountSupport {
   // After an outage, another host may be about to expire this one. True if none can for half a
   // lease. False until the next heartbeat otherwise.
   static Result<bool> confirm_lease(FileSystem& file_system, const Caller& caller);
+  // Returns false if no token has `name_hash`. Fails if that was created after `max_creation_time`.
+  using RevokeToken = std::function<Result<bool>(uint64_t name_hash, Timestamp max_creation_time)>;
+  // Passes a pending RevocationRequest to `revoke_token`, unless this host is read-only.
+  static Result<void> answer_revocation_request(FileSystem& file_system, const Caller& caller,
+                                                const RevokeToken& revoke_token);
   // True after FileSystem::begin_leave().
   static bool is_leaving(const FileSystem& file_system);
   // Changes FileSystemOptions::is_read_only for later calls.

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "access_fixture.h"
+#include "admin/request_revocation.h"
 #include "frontend/access/token_cache.h"
 #include "fs/cache_store/cache_store.h"
 #include "support/test_cluster.h"
@@ -148,6 +149,14 @@ TEST_F(AccessCommandTest, WatchingPrunerOutlastsARestartAndLeavesAtTermination) 
   pruner->send_signal(SIGTERM);
   EXPECT_EQ(REQUIRE(pruner->wait_for_exit(kCommandTimeout)).exit_status, 0);
   EXPECT_EQ(REQUIRE(read_pool_status(memory_)).hosts.size(), 1U);
+}
+
+TEST_F(AccessCommandTest, UnansweredRevocationRequestSparesALaterToken) {
+  EXPECT_ERRNO(request_revocation(memory_, hash_token_name("ci"), std::chrono::seconds(1)),
+               ETIMEDOUT);
+  const std::string secret = add_token("ci");
+  ASSERT_OK(serve_revocation_request(*host_, {}));
+  EXPECT_NE(REQUIRE(load_token_table(*host_)).find_token(compute_token_hash(secret)), nullptr);
 }
 
 TEST_F(AccessCommandTest, ExportKeepsTokensAndOrigins) {

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "admin/request_revocation.h"
 #include "cli/command.h"
 #include "cli/report_output.h"
 #include "common/units.h"
@@ -14,6 +15,7 @@ namespace poolfs {
 namespace {
 
 constexpr std::chrono::days kMaxLifetime{100 * 365};
+constexpr std::chrono::seconds kAnswerTimeout{15};
 
 struct TokenArguments {
   PoolArguments pool;
@@ -71,17 +73,28 @@ Result<int> run_creation(const TokenArguments& arguments) {
   return kExitSuccess;
 }
 
+// For a pool without a free host record.
+Result<void> revoke_through_listener(const TokenArguments& arguments) {
+  const Result<bool> is_revoked = request_revocation(
+      TRY(open_pool_with_timeout(arguments.pool)), hash_token_name(arguments.name), kAnswerTimeout);
+  if (!is_revoked) {
+    return add_error_context(
+        fmt::format("{:?} may still be valid; all host records are in use, so stop one gateway or "
+                    "mount, and repeat this command",
+                    arguments.name),
+        is_revoked.error());
+  }
+  if (!*is_revoked) return make_error(ENOENT, "the pool has no token named {:?}", arguments.name);
+  return {};
+}
+
 Result<int> run_revocation(const TokenArguments& arguments) {
   TRY(check_token_name(arguments.name));
   const auto file_system = join_pool(arguments, /*is_read_only=*/false);
-  if (!file_system && file_system.error().code == EUSERS) {
-    return add_error_context(
-        fmt::format("{:?} stays valid; stop one gateway or mount, and repeat this command",
-                    arguments.name),
-        file_system.error());
-  }
-  if (!file_system) return tl::make_unexpected(file_system.error());
-  TRY(revoke_token(**file_system, arguments.name));
+  if (!file_system && file_system.error().code != EUSERS)
+    return tl::make_unexpected(file_system.error());
+  TRY(file_system ? revoke_token(**file_system, arguments.name)
+                  : revoke_through_listener(arguments));
   wait_for_listeners();
   return kExitSuccess;
 }

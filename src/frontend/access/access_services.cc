@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/thread/interruptible_sleep.h"
+
 namespace poolfs {
 
 Result<std::unique_ptr<AccessServices>> AccessServices::open(const AccessOptions& options) {
@@ -37,6 +39,13 @@ Result<std::jthread> AccessServices::start_polling(FileSystem& file_system) {
       spdlog::info("clients of {} send their tokens unencrypted; see --tls-cert", policy.address);
   }
   return std::jthread([tokens = tokens_, &file_system](const std::stop_token& stop_token) {
+    // The request is in one partition, whose outage must not delay the polls of the table.
+    const std::jthread revocation_thread([&](const std::stop_token& own_stop_token) {
+      while (sleep_unless_stopped(TokenCache::kMaxAge, own_stop_token)) {
+        if (tokens->has_seen_table())
+          std::ignore = serve_revocation_request(file_system, own_stop_token);
+      }
+    });
     tokens->poll_table(file_system, stop_token);
   });
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "common/token_file_attributes.h"
+#include "fs/mount_support.h"
 
 namespace poolfs {
 namespace {
@@ -78,6 +79,12 @@ Result<void> append_change(FileSystem& file_system, std::string_view new_name,
   }
 }
 
+Result<std::string> format_revocation(const TokenTable& table, std::string_view name) {
+  std::string text = TRY(table.format_revocation(name));
+  // A second revocation would take the space that is reserved for another.
+  return table.get_tokens().at(compute_token_id(name)).is_revoked ? "" : text;
+}
+
 }  // namespace
 
 Result<TokenFileVersion> load_token_file_version(FileSystem& file_system,
@@ -114,11 +121,25 @@ Result<void> reserve_revocation_space(FileSystem& file_system) {
 }
 
 Result<void> revoke_token(FileSystem& file_system, std::string_view name) {
-  return append_change(file_system, {}, [&](const TokenTable& table) -> Result<std::string> {
-    std::string text = TRY(table.format_revocation(name));
-    // A second revocation would take the space that is reserved for another.
-    return table.get_tokens().at(compute_token_id(name)).is_revoked ? "" : text;
-  });
+  return append_change(file_system, {},
+                       [&](const TokenTable& table) { return format_revocation(table, name); });
+}
+
+Result<void> serve_revocation_request(FileSystem& file_system, const std::stop_token& stop_token) {
+  const auto revoke = [&](uint64_t name_hash, Timestamp max_creation_time) -> Result<bool> {
+    bool is_found = false;
+    TRY(append_change(file_system, {}, [&](const TokenTable& table) -> Result<std::string> {
+      for (const auto& [id, token] : table.get_tokens()) {
+        if (hash_token_name(token.name) != name_hash) continue;
+        if (token.creation_time > max_creation_time) return make_error(ESTALE);
+        is_found = true;
+        return format_revocation(table, token.name);
+      }
+      return "";
+    }));
+    return is_found;
+  };
+  return MountSupport::answer_revocation_request(file_system, {.stop_token = stop_token}, revoke);
 }
 
 }  // namespace poolfs

@@ -31,5 +31,7 @@ Result<std::string> create_token(FileSystem& file_system, AccessToken token);
 Result<void> reserve_revocation_space(FileSystem& file_system);
 // Succeeds on a full pool, and for a token that is revoked already.
 Result<void> revoke_token(FileSystem& file_system, std::string_view name);
+// Does that for a `poolfs token revoke` that has found no free host record. Usually one load.
+Result<void> serve_revocation_request(FileSystem& file_system, const std::stop_token& stop_token);
 
 }  // namespace poolfs

@@ -145,6 +145,10 @@ uint32_t compute_token_id(std::string_view name) {
          static_cast<uint32_t>(XXH3_64bits(name.data(), name.size()) % kTokenIdCount);
 }
 
+uint64_t hash_token_name(std::string_view name) {
+  return XXH3_64bits(name.data(), name.size()) >> 8;
+}
+
 Result<void> check_token_name(std::string_view name) {
   const auto is_alphanumeric = [](unsigned char character) { return std::isalnum(character) != 0; };
   const auto is_allowed = [&](char character) {

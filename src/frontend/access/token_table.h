@@ -63,6 +63,8 @@ std::string generate_token_secret();
 TokenHash compute_token_hash(std::string_view secret);
 // Returns the value for Caller::token_id.
 uint32_t compute_token_id(std::string_view name);
+// Returns the 56 bits that name a token in a RevocationRequest.
+uint64_t hash_token_name(std::string_view name);
 Result<void> check_token_name(std::string_view name);
 // Returns `path` with one slash before each component, or "/" for the root of the pool.
 Result<std::string> normalize_tree_path(std::string_view path);
