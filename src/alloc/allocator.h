@@ -48,6 +48,16 @@ class Allocator {
     return overflow_partition_.value_or(balance_.select_inode_partition(preferred));
   }
 
+  // True if a name that belongs to `preferred` should go to its only `alternative`.
+  bool should_move_name(PartitionIndex preferred, PartitionIndex alternative) {
+    can_overflow_ = true;
+    return overflow_partition_ ? balance_.has_fewer_entries(alternative, preferred)
+                               : has_excess_entries(preferred) && !has_excess_entries(alternative);
+  }
+  bool has_excess_entries(PartitionIndex partition) const {
+    return balance_.has_excess_entries(partition);
+  }
+
   // For file data that must be in `partition`. Fails with ENOSPC if only its headroom is left.
   Result<void> require_headroom(PartitionIndex partition);
 

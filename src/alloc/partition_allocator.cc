@@ -26,9 +26,12 @@ PartitionAllocator::PartitionAllocator(Allocator& owner, Transaction& txn, Parti
       partition_(partition),
       area_(txn.get_worker_area(partition)) {
   for (const Heap heap : kHeaps) {
+    uint64_t capacity = layout_.get_partition_capacity(heap);
+    // PartitionBalance counts reserved records as entries of the table.
+    if (heap == Heap::kRecord && layout_.is_partitioned())
+      capacity = std::min(capacity, layout_.get_partition_bucket_count() * kSlotsPerBucket);
     batch_sizes_[heap] = std::min<uint64_t>(
-        layout_.get_partition_capacity(heap) / (layout_.get_worker_count() * kReservedFraction) + 1,
-        kMaxBatchSizes[heap]);
+        capacity / (layout_.get_worker_count() * kReservedFraction) + 1, kMaxBatchSizes[heap]);
   }
   min_batch_sizes_ = batch_sizes_;
 }

@@ -9,6 +9,8 @@ namespace {
 // A partition is overfull from this fraction on, if it also exceeds the mean by kMaxExcess.
 constexpr double kMinOverfullFraction = 0.5;
 constexpr double kMaxExcess = 1.0 / 16;
+// Names cannot avoid a partition, so its last entries must remain for them.
+constexpr double kMaxEntryFreeShare = 1.0 / 4;
 // A greater change in the fullness of a heap outdates the estimate.
 constexpr double kMaxChange = 1.0 / 64;
 // A worker refills nothing in an overfull partition, and so does not see it become emptier.
@@ -23,18 +25,21 @@ double compute_heap_fullness(const Usage& usage) {
 }
 
 // Nothing counts the table's entries, but nearly each has a record.
+double compute_table_fullness(const Layout& layout, const PerHeap<Usage>& usage) {
+  return compute_fraction(usage[Heap::kRecord].used,
+                          layout.get_partition_bucket_count() * kSlotsPerBucket);
+}
+
 double compute_entry_fullness(const Layout& layout, const PerHeap<Usage>& usage) {
-  return std::max({compute_heap_fullness(usage[Heap::kRecord]),
-                   compute_heap_fullness(usage[Heap::kLine]),
-                   compute_fraction(usage[Heap::kRecord].used,
-                                    layout.get_partition_bucket_count() * kSlotsPerBucket)});
+  return std::max(
+      {compute_heap_fullness(usage[Heap::kRecord]), compute_heap_fullness(usage[Heap::kLine]),
+       compute_heap_fullness(usage[Heap::kPage]), compute_table_fullness(layout, usage)});
 }
 
 }  // namespace
 
 double compute_fullness(const Layout& layout, const PerHeap<Usage>& usage) {
-  return std::max({compute_entry_fullness(layout, usage), compute_heap_fullness(usage[Heap::kData]),
-                   compute_heap_fullness(usage[Heap::kPage])});
+  return std::max(compute_entry_fullness(layout, usage), compute_heap_fullness(usage[Heap::kData]));
 }
 
 // An inode follows its blocks, so that a new file is in one partition, and can reserve blocks.
@@ -42,6 +47,11 @@ PartitionIndex PartitionBalance::select_inode_partition(PartitionIndex preferred
   const PartitionIndex partition = select_block_partition(preferred);
   if (!entries_.overfull.contains(partition)) return partition;
   return entries_.overfull.contains(preferred) ? entries_.alternative : preferred;
+}
+
+bool PartitionBalance::has_fewer_entries(PartitionIndex partition, PartitionIndex other) const {
+  return compute_entry_fullness(layout_, usages_[to_integer(partition)]) <
+         compute_entry_fullness(layout_, usages_[to_integer(other)]);
 }
 
 bool PartitionBalance::has_only_headroom(PartitionIndex partition) const {
@@ -52,7 +62,10 @@ bool PartitionBalance::has_only_headroom(PartitionIndex partition) const {
 
 void PartitionBalance::record_refill(PartitionIndex partition, const PerHeap<Usage>& usage) {
   const bool has_changed =
-      usages_.empty() || std::ranges::any_of(kHeaps, [&](Heap heap) {
+      usages_.empty() ||
+      std::abs(compute_table_fullness(layout_, usage) -
+               compute_table_fullness(layout_, usages_[to_integer(partition)])) > kMaxChange ||
+      std::ranges::any_of(kHeaps, [&](Heap heap) {
         return std::abs(compute_heap_fullness(usage[heap]) -
                         compute_heap_fullness(usages_[to_integer(partition)][heap])) > kMaxChange;
       });
@@ -62,6 +75,7 @@ void PartitionBalance::record_refill(PartitionIndex partition, const PerHeap<Usa
 }
 
 PartitionBalance::Placement PartitionBalance::compute_placement(const auto& get_fullness,
+                                                                double max_free_share,
                                                                 uint64_t random_number) const {
   std::vector<double> fractions;
   std::ranges::transform(usages_, std::back_inserter(fractions), get_fullness);
@@ -69,11 +83,12 @@ PartitionBalance::Placement PartitionBalance::compute_placement(const auto& get_
   const double mean =
       std::max(std::ranges::min(fractions), std::reduce(fractions.begin(), fractions.end()) /
                                                 static_cast<double>(fractions.size()));
+  const double max_excess = std::min(kMaxExcess, (1 - mean) * max_free_share);
   Placement placement;
   std::vector<PartitionIndex> alternatives;
   for (const PartitionIndex partition : layout_.get_partitions()) {
     const double fraction = fractions[to_integer(partition)];
-    if (fraction >= std::max(kMinOverfullFraction, mean + kMaxExcess))
+    if (fraction >= std::max(kMinOverfullFraction, mean + max_excess))
       placement.overfull.insert(partition);
     if (fraction <= mean) alternatives.push_back(partition);
   }
@@ -86,10 +101,10 @@ void PartitionBalance::update_estimate(PartitionUsages usages, uint64_t random_n
   usages_ = std::move(usages);
   blocks_ = compute_placement(
       [](const PerHeap<Usage>& usage) { return compute_heap_fullness(usage[Heap::kData]); },
-      random_number);
+      /*max_free_share=*/1, random_number);
   entries_ = compute_placement(
       [this](const PerHeap<Usage>& usage) { return compute_entry_fullness(layout_, usage); },
-      random_number);
+      kMaxEntryFreeShare, random_number);
   refill_count_ = 0;
   is_outdated_ = false;
 }

@@ -25,6 +25,12 @@ class PartitionBalance {
     return blocks_.overfull.contains(preferred) ? blocks_.alternative : preferred;
   }
   PartitionIndex select_inode_partition(PartitionIndex preferred) const;
+  // True if the table or a metadata heap of `partition` is overfull.
+  bool has_excess_entries(PartitionIndex partition) const {
+    return entries_.overfull.contains(partition);
+  }
+  // Requires an estimate.
+  bool has_fewer_entries(PartitionIndex partition, PartitionIndex other) const;
   // True if `partition` is overfull, and its last blocks should remain for names and extent nodes.
   bool has_only_headroom(PartitionIndex partition) const;
 
@@ -40,7 +46,9 @@ class PartitionBalance {
     PartitionIndex alternative{};
   };
 
-  Placement compute_placement(const auto& get_fullness, uint64_t random_number) const;
+  // `max_free_share` limits a partition's excess to that fraction of the mean free space.
+  Placement compute_placement(const auto& get_fullness, double max_free_share,
+                              uint64_t random_number) const;
 
   const Layout& layout_;
   PartitionUsages usages_;

@@ -35,6 +35,7 @@ size_t get_checksum_offset(std::span<const std::byte> record) {
     case RecordKind::kInode:
     case RecordKind::kInodeWithOrigin:
     case RecordKind::kDirectoryCopy:
+    case RecordKind::kOverflowedDirectoryCopy:
       return offsetof(InodeRecord, checksum);
     case RecordKind::kName:
       return offsetof(NameRecord, checksum);

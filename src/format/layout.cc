@@ -259,10 +259,14 @@ Result<Geometry> plan_partitioned_geometry(uint64_t pool_size, const FormatOptio
   partition_options.max_hosts = choose_count(
       options.max_hosts,
       std::clamp<uint64_t>(std::min(overlay_size * count / 32, overlay_size / 8) / kMiB, 8, 256));
+  // Each worker has an emergency reserve in every partition. Together they take at most 1/32.
+  const uint64_t max_worker_count = std::min(
+      overlay_size / kMiB, choose_count(options.record_count, partition_options.max_entries) /
+                               (32 * kEmergencyUnitCounts[Heap::kRecord]));
   partition_options.workers_per_host =
       choose_count(options.workers_per_host,
                    std::clamp<uint64_t>(
-                       overlay_size / partition_options.max_hosts / kMiB, 2,
+                       max_worker_count / partition_options.max_hosts, 2,
                        std::clamp<uint64_t>(kMaxWorkerCount / partition_options.max_hosts, 2, 8)));
   auto result = plan_geometry(partition_size, partition_options);
   if (!result && result.error().code == ENOSPC) {

@@ -38,8 +38,9 @@ Result<EntryKey> decode_key(std::span<const std::byte> record) {
     const size_t offset = header.kind == RecordKind::kName ? sizeof(NameRecord) : kKeyNameOffset;
     if (record.size() >= offset + header.name_length) {
       const auto* name = reinterpret_cast<const char*>(record.data() + offset);
-      const bool is_inode =
-          header.kind == RecordKind::kInodeWithOrigin || header.kind == RecordKind::kDirectoryCopy;
+      const bool is_inode = header.kind == RecordKind::kInodeWithOrigin ||
+                            header.kind == RecordKind::kDirectoryCopy ||
+                            header.kind == RecordKind::kOverflowedDirectoryCopy;
       return EntryKey{
           is_inode ? RecordKind::kInode : header.kind, header.owner, {name, header.name_length}};
     }

@@ -27,6 +27,8 @@ enum class RecordKind : uint8_t {
   kInode = 0x01,
   kInodeWithOrigin = 0x11,  // Its key has kInode.
   kDirectoryCopy = 0x21,    // Of a distributed directory. Its key has kInode.
+  // Level 1: the same, for a directory whose names may also be in its home partition.
+  kOverflowedDirectoryCopy = 0x31,
   kName = 0x12,
   kLocks = 0x03,
   kExtendedAttributes = 0x04,
@@ -133,7 +135,8 @@ struct InodeRecord {
     return kind == RecordKind::kInodeWithOrigin || is_distributed() ? sizeof(InodeRecord)
                                                                     : offsetof(InodeRecord, origin);
   }
-  bool is_distributed() const { return kind == RecordKind::kDirectoryCopy; }
+  bool is_distributed() const { return kind == RecordKind::kDirectoryCopy || has_overflowed(); }
+  bool has_overflowed() const { return kind == RecordKind::kOverflowedDirectoryCopy; }
   // The line of an overlay inode never changes, and no other inode has it meanwhile.
   uint32_t get_serial_number() const {
     if (is_base_inode(number)) return get_base_serial_number(number);

@@ -67,10 +67,9 @@ add_fault_scenario(server-faults tcp_partitioned_cache-tree_replicas=2 --servers
                    --seconds 4)
 add_fault_scenario(random-faults tcp_partitioned_cache-tree --servers 4 ${small_cluster} --seconds 8)
 add_fault_scenario(one-name tcp_partitioned_random-placement --servers 3 ${small_cluster} --seconds 2)
-foreach(scenario exhaust-data exhaust-words)
+foreach(scenario exhaust-table exhaust-records exhaust-words exhaust-listings exhaust-data)
   add_fault_scenario(${scenario} tcp_partitioned --servers 3 ${small_cluster} --seconds 2)
 endforeach()
-# The fillers use one directory, whose names leave one partition only in a cache tree.
 add_fault_scenario(exhaust-table tcp_partitioned_cache-tree --servers 3 ${small_cluster} --seconds 2)
 add_fault_scenario(full-pool-faults tcp_partitioned --servers 3 ${small_cluster} --seconds 15)
 

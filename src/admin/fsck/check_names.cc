@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "admin/fsck/check_pass.h"
+#include "fs/directory/placement.h"
 
 namespace poolfs {
 namespace {
@@ -52,9 +53,9 @@ Result<void> CheckPass::check_name(const NameSummary& name, bool is_listed) {
   InodeSummary& parent = inodes_[record.parent];
   const PartitionIndex partition =
       layout_.get_partition(name.reference.get_heap(), name.reference.get_unit());
-  const PartitionIndex expected_partition = parent.record && parent.record->is_distributed()
-                                                ? name.hashed_partition
-                                                : layout_.get_home_partition(record.parent);
+  PartitionIndex expected_partition = layout_.get_home_partition(record.parent);
+  if (parent.record && (partition != expected_partition || !parent.record->has_overflowed()))
+    expected_partition = select_name_partition(layout_, *parent.record, name.name_hash);
   if (partition != expected_partition ||
       partition != layout_.get_partition(Heap::kPage, record.listing_page)) {
     return make_corruption_error("it is not wholly in partition {}",

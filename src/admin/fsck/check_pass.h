@@ -113,7 +113,7 @@ class CheckPass {
   struct NameSummary {
     NameRecord record;
     RecordReference reference;
-    PartitionIndex hashed_partition{};  // Its partition if its directory is distributed.
+    uint64_t name_hash = 0;  // Only in a partitioned pool.
 
     uint64_t get_position() const {
       return uint64_t{record.listing_page} * kWordsPerPage + record.listing_slot;

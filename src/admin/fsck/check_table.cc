@@ -127,8 +127,12 @@ Result<void> CheckPass::check_slot(SlotIndex slot, uint64_t value,
   }
   if (position >= kFirstOverflowPosition)
     bucket_versions_[hash.home_bucket].second |= uint64_t{1} << position;
-  key_hashes_.emplace_back(hash.hint_hash,
-                           hash.home_bucket << kMaxFingerprintBits | hash.fingerprint);
+  // A name must also be unique across partitions.
+  const auto key_hash = key.kind == RecordKind::kName && layout_.is_partitioned()
+                            ? KeyHash::compute(layout_, {key.kind, key.owner, key.name})
+                            : hash;
+  key_hashes_.emplace_back(key_hash.hint_hash,
+                           key_hash.home_bucket << kMaxFingerprintBits | key_hash.fingerprint);
   return {};
 }
 
@@ -163,9 +167,7 @@ Result<void> CheckPass::account_entry(SlotIndex slot, const Word& word,
 Result<void> CheckPass::account_name(const DecodedName& name, RecordReference reference) {
   const NameRecord& record = name.record;
   names_.push_back({record, reference,
-                    layout_.is_partitioned()
-                        ? hash_name_to_partition(layout_, record.parent, name.name)
-                        : PartitionIndex{0}});
+                    layout_.is_partitioned() ? hash_name(layout_, record.parent, name.name) : 0});
   ++inodes_[record.parent].name_record_count;
   const auto count_name = [&](InodeNumber inode, uint32_t type, int count) {
     if (has_inode_summary(inode, type) && get_image_index(inode) == 0)

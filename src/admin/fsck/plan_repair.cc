@@ -1,6 +1,5 @@
 // Derives the steps of drop_records.h from an exact pass.
 #include "admin/fsck/check_pass.h"
-#include "fs/directory/placement.h"
 
 namespace poolfs {
 namespace {
@@ -55,7 +54,6 @@ Result<void> CheckPass::plan_name_drops(std::vector<RepairStep>& steps) {
   for (const auto& [directory, listing_slots] : slots_by_directory) {
     const std::vector<DirectoryEntry> base_entries = TRY(list_base_entries(directory));
     InodeSummary summary = inodes_[directory];
-    const bool is_distributed = summary.record && summary.record->is_distributed();
     std::vector<DamagedName> names;
     for (const ListingSlot& listing_slot : listing_slots) {
       const SlotWord& slot = slots_by_value[listing_slot.value];
@@ -66,11 +64,9 @@ Result<void> CheckPass::plan_name_drops(std::vector<RepairStep>& steps) {
       ++summary.entry_count;
       ++summary.name_record_count;
       for (const DirectoryEntry& entry : base_entries) {
-        if (!is_slot_of_key(layout_, slot,
-                            {RecordKind::kName, directory, entry.name,
-                             is_distributed ? std::optional(hash_name_to_partition(
-                                                  layout_, directory, entry.name))
-                                            : std::nullopt}))
+        if (!is_slot_of_key(
+                layout_, slot,
+                {RecordKind::kName, directory, entry.name, layout_.get_partition(slot.slot)}))
           continue;
         name.hidden_base_name = entry.name;
         --summary.entry_count;

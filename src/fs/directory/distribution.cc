@@ -65,6 +65,16 @@ Result<void> put_names(Context& context, std::span<Inode> copies, std::span<Name
   return {};
 }
 
+Result<void> finish_distribution(Context& context, const Inode& directory,
+                                 const ShardTotals& totals) {
+  if (totals.subdirectory_count != 0) {
+    TRY(context.txn.store(TRY(locate_subdirectory_count(context.layout, directory)),
+                          totals.subdirectory_count));
+  }
+  // R6: a change in flight would put its name into the wrong partition.
+  return add_shards_to_write_set(context, directory);
+}
+
 }  // namespace
 
 Result<void> distribute_directory(Context& context, Inode& directory, std::string_view name) {
@@ -76,14 +86,22 @@ Result<void> distribute_directory(Context& context, Inode& directory, std::strin
     shard = TRY(enter_shard_keeping_times(context, directory));
     names = TRY(take_names(context, directory, *shard));
   }
-  auto copies = TRY(insert_copies(context, directory, name));
+  auto copies = TRY(insert_copies(context, directory, name, RecordKind::kDirectoryCopy));
   if (shard) TRY(put_names(context, copies, names, *shard));
-  if (totals.subdirectory_count != 0) {
-    TRY(context.txn.store(TRY(locate_subdirectory_count(context.layout, directory)),
-                          totals.subdirectory_count));
-  }
-  // R6: a change in flight would put its name into the wrong partition.
-  return add_shards_to_write_set(context, directory);
+  return finish_distribution(context, directory, totals);
+}
+
+Result<bool> can_overflow(Context& context, const Inode& directory) {
+  if (!can_distribute(directory)) return false;
+  const int64_t min_count = context.layout.places_inodes_at_random() ? 0 : kMaxMovedNameCount;
+  return TRY(load_shard_totals(context, directory)).record_count > min_count &&
+         TRY(has_space_for_copies(context));
+}
+
+Result<void> distribute_new_names(Context& context, Inode& directory, std::string_view name) {
+  const ShardTotals totals = TRY(load_shard_totals(context, directory));
+  TRY(insert_copies(context, directory, name, RecordKind::kOverflowedDirectoryCopy));
+  return finish_distribution(context, directory, totals);
 }
 
 Result<int64_t> estimate_subdirectory_count(Context& context, const Inode& directory,

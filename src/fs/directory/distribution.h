@@ -13,6 +13,17 @@ inline constexpr int64_t kMaxMovedNameCount = 16;
 // `directory` or look up one of its names afterwards.
 Result<void> distribute_directory(Context& context, Inode& directory, std::string_view name);
 
+// True if the local `directory` has too many name records to move, and every partition has space
+// for a copy.
+Result<bool> can_overflow(Context& context, const Inode& directory);
+// Like distribute_directory(), but the name records stay in the home partition, which makes
+// `directory` *overflowed*. Requires level 1.
+Result<void> distribute_new_names(Context& context, Inode& directory, std::string_view name);
+
+inline bool can_distribute(const Inode& directory) {
+  return !directory.is_distributed() && !directory.is_sealed && !directory.record.is_orphan();
+}
+
 // Returns about the number of subdirectories of the distributed `directory`, or `max_count` if it
 // has more.
 Result<int64_t> estimate_subdirectory_count(Context& context, const Inode& directory,

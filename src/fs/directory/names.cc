@@ -33,6 +33,29 @@ Result<void> decode_name_entry(Name& name) {
   return {};
 }
 
+// A name of an overflowed directory is in the home partition or in its hashed one. Every insertion
+// writes the bucket version of the latter, which keeps the name unique (R5).
+Result<void> find_overflowed_name(Context& context, Name& name, DependentReadScope read_scope) {
+  EntryKey key{RecordKind::kName, name.directory, name.entry_name};
+  const TableEntry home_entry =
+      TRY(find_entry(context.txn, key, std::min(read_scope, DependentReadScope::kRemoval)));
+  name.entry = home_entry;
+  if (!home_entry.is_present) {
+    key.partition = name.partition;
+    name.entry =
+        TRY(find_entry(context.txn, key, std::min(read_scope, DependentReadScope::kRemoval)));
+  }
+  if (!name.entry.is_present && context.txn.get_worker() &&
+      (context.layout.places_inodes_at_random()
+           ? context.worker.connection.generate_random() % 2 == 0
+           : context.get_allocator().should_move_name(name.partition, home_entry.hash.partition))) {
+    name.hashed_bucket_version = context.layout.get_bucket(name.entry.hash.home_bucket);
+    name.entry = home_entry;
+  }
+  name.partition = name.entry.hash.partition;
+  return {};
+}
+
 Result<void> update_counts(Context& context, const DirectoryShard& shard, Name& name,
                            InodeNumber inode, uint32_t type, uint32_t serial_number) {
   const int entry_count = int{inode != kNoInode} - int{name.exists()};
@@ -68,6 +91,7 @@ Result<void> write_name_record(Context& context, const DirectoryShard& shard, Na
     context.txn.stage_write(TRY(reference.locate(context.layout)) + kInodeSlotHintOffset, hint);
   }
   TRY(store_listing_slot(context, name.listing_position, reference));
+  if (name.hashed_bucket_version) TRY(context.txn.add_to_write_set(*name.hashed_bucket_version));
   return store_entry(context.txn, name.entry, reference, bytes);
 }
 
@@ -75,6 +99,19 @@ Result<void> write_name_record(Context& context, const DirectoryShard& shard, Na
 Result<void> log_name_removal(Context& context, const DirectoryShard& shard, const Name& name) {
   TRY(retain_name(context, name, shard.version));
   return append_to_removal_log(context.worker, name.entry.reference, name.directory, shard.version);
+}
+
+// True for some of the insertions into a local directory whose partition is overfull.
+Result<bool> should_check_overflow(Context& context, const DirectoryShard& shard,
+                                   PartitionIndex partition) {
+  constexpr int64_t kCheckPeriod = 8;
+  if (!context.layout.is_partitioned() || shard.subdirectory_count_word) return false;
+  if (context.layout.places_inodes_at_random())
+    return context.worker.connection.generate_random() % kCheckPeriod == 0;
+  if (!context.get_allocator().has_excess_entries(partition)) return false;
+  const uint64_t counts =
+      TRY(context.txn.load(get_shard_word(context.layout, shard.line, kShardEntryCountWord)));
+  return ShardCounts::decode(counts).record_count % kCheckPeriod == 0;
 }
 
 Result<void> remove_name_record(Context& context, const DirectoryShard& shard, Name& name) {
@@ -99,6 +136,8 @@ Result<void> store_name(Context& context, const DirectoryShard& shard, Name& nam
     TRY(log_name_removal(context, shard, name));
   } else {
     name.listing_position = TRY(allocate_listing_slot(context, shard));
+    if (TRY(should_check_overflow(context, shard, name.partition)))
+      context.effects.growing_directory = name.directory;
   }
   return write_name_record(context, shard, name);
 }
@@ -120,7 +159,9 @@ Result<Name> find_name(Context& context, const Inode& directory, std::string_vie
   context.space_consumer = {name.cache_tree};
   // A directory that is not in the overlay has no name records, so a reader skips the table. A
   // writer still scans, because inserting the name needs its bucket version (R5).
-  if (directory.is_in_overlay() || (context.txn.get_worker() && !directory.is_sealed)) {
+  if (directory.record.has_overflowed()) [[unlikely]] {
+    TRY(find_overflowed_name(context, name, read_scope));
+  } else if (directory.is_in_overlay() || (context.txn.get_worker() && !directory.is_sealed)) {
     name.entry = TRY(find_entry(
         context.txn, {RecordKind::kName, name.directory, entry_name, name.partition}, read_scope));
   }

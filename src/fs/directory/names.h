@@ -17,6 +17,8 @@ struct Name {
   SlotIndex inode_slot{};      // Only for writing the record: see kInodeSlotHintOffset.
   TableEntry entry;
   ListingPosition listing_position;  // If `entry` is present.
+  // Set if the name would be inserted into the home of an overflowed directory.
+  std::optional<PoolOffset> hashed_bucket_version{};
 
   bool exists() const { return inode != kNoInode; }
 };

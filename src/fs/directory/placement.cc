@@ -24,8 +24,7 @@ bool is_letter_or_digit(char character) {
 
 }  // namespace
 
-PartitionIndex hash_name_to_partition(const Layout& layout, InodeNumber directory,
-                                      std::string_view name) {
+uint64_t hash_name(const Layout& layout, InodeNumber directory, std::string_view name) {
   const uint64_t seed = layout.get_geometry().hash_seed ^ to_integer(directory);
   const std::string_view stem = name.substr(0, name.find('.'));
   // The 256 subdirectories of a cache's fan-out go round-robin, which is more even than a hash.
@@ -37,8 +36,17 @@ PartitionIndex hash_name_to_partition(const Layout& layout, InodeNumber director
     if (stem.size() >= kMinDigestLength && std::ranges::all_of(stem, is_letter_or_digit))
       name = stem;
   }
-  const uint64_t hash = XXH3_64bits_withSeed(name.data(), name.size(), seed) >> 32;
-  return PartitionIndex((hash + value) % layout.get_partition_count());
+  return (XXH3_64bits_withSeed(name.data(), name.size(), seed) >> 32) + value;
+}
+
+PartitionIndex select_name_partition(const Layout& layout, const InodeRecord& directory,
+                                     uint64_t name_hash) {
+  const PartitionIndex home = layout.get_home_partition(directory.number);
+  if (!directory.is_distributed()) return home;
+  const uint64_t count = layout.get_partition_count();
+  const auto partition = PartitionIndex(name_hash % count);
+  if (partition != home || !directory.has_overflowed()) return partition;
+  return PartitionIndex((to_integer(home) + 1 + name_hash / count % (count - 1)) % count);
 }
 
 Result<Inode> load_parent(Context& context, InodeNumber directory, std::string_view name) {
@@ -111,7 +119,7 @@ Result<bool> needs_fixed_partition(Transaction& txn, InodeNumber directory) {
     const TableEntry entry = TRY(find_entry(txn, {RecordKind::kInode, directory}));
     if (!entry.is_present) break;
     const InodeRecord record = TRY(decode_inode(txn.get_layout(), entry.record)).record;
-    if (!record.is_distributed()) break;
+    if (!record.is_distributed() || record.has_overflowed()) break;
     if (directory == kRootInode) return false;
     directory = record.parent;
   }

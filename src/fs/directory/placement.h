@@ -5,14 +5,23 @@
 
 namespace poolfs {
 
-// The partition of `name` if `directory` is distributed. This function is part of the format.
-PartitionIndex hash_name_to_partition(const Layout& layout, InodeNumber directory,
-                                      std::string_view name);
+// The next three functions are part of the format.
+uint64_t hash_name(const Layout& layout, InodeNumber directory, std::string_view name);
+// The partition of `name` if `directory` is distributed, and has not overflowed.
+inline PartitionIndex hash_name_to_partition(const Layout& layout, InodeNumber directory,
+                                             std::string_view name) {
+  return PartitionIndex(hash_name(layout, directory, name) % layout.get_partition_count());
+}
+// The partition of a name with `name_hash`. In an overflowed directory that is never the home,
+// which is every name's alternative.
+PartitionIndex select_name_partition(const Layout& layout, const InodeRecord& directory,
+                                     uint64_t name_hash);
 
 inline PartitionIndex get_name_partition(const Layout& layout, const Inode& directory,
                                          std::string_view name) {
-  return directory.is_distributed() ? hash_name_to_partition(layout, directory.record.number, name)
-                                    : directory.get_partition();
+  if (!directory.is_distributed()) return directory.get_partition();
+  return select_name_partition(layout, directory.record,
+                               hash_name(layout, directory.record.number, name));
 }
 
 // Like load_directory(), and prefers the copy in the partition of `name`.
@@ -32,7 +41,8 @@ Result<std::optional<Inode>> find_distributed_child(Context& context, const Inod
 Result<PartitionIndex> choose_subdirectory_partition(Context& context, const Inode& parent,
                                                      std::string_view name);
 
-// True if the pool is partitioned, and `directory` or one of its ancestors is local.
+// True if the pool is partitioned, and `directory` or one of its ancestors is local or has
+// overflowed.
 Result<bool> needs_fixed_partition(Transaction& txn, InodeNumber directory);
 
 }  // namespace poolfs

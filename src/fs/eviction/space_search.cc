@@ -134,11 +134,15 @@ class SpaceSearch {
     const uint64_t first_owner = writer_.worker.connection.generate_random();
     for (size_t index = 0; index < removal_logs.size() && lacks_records_; ++index) {
       const auto owner = static_cast<uint32_t>((first_owner + index) % removal_logs.size());
-      const WorkerIndex area = volume_.get_layout().get_worker_area(WorkerIndex{owner}, partition);
-      if (removal_logs[owner].count > 0 && TRY(release_removal_log(writer_.worker, area)) > 0 &&
-          retry_operation()) {
-        return true;
+      if (removal_logs[owner].count == 0) continue;
+      // Otherwise `partition` would seem to be the emptiest, and its records would go to inodes,
+      // which unlike names could use another.
+      uint64_t released_count = 0;
+      for (const PartitionIndex other : volume_.get_layout().get_partitions()) {
+        released_count += TRY(release_removal_log(
+            writer_.worker, volume_.get_layout().get_worker_area(WorkerIndex{owner}, other)));
       }
+      if (released_count > 0 && retry_operation()) return true;
     }
     return false;
   }

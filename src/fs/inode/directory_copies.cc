@@ -117,14 +117,14 @@ Result<bool> has_space_for_copies(Context& context) {
 }
 
 Result<std::pmr::vector<Inode>> insert_copies(Context& context, Inode& directory,
-                                              std::string_view name) {
+                                              std::string_view name, RecordKind kind) {
   const auto entries = TRY(find_new_entries(context, directory));
   if (!directory.is_in_overlay()) TRY(store_inode(context, directory));
   const InodeTimes times = TRY(load_times(context, directory));
   // R2: a change of a time need not write the inode's slot, but it writes this word.
   TRY(context.txn.add_to_write_set(get_inode_word(context.layout, directory, kChangeTimeWord)));
   directory.record.size = directory.record.get_serial_number();
-  directory.record.kind = RecordKind::kDirectoryCopy;
+  directory.record.kind = kind;
 
   std::pmr::vector<Inode> copies(context.txn.get_arena());
   std::pmr::vector<uint32_t> count_lines(context.txn.get_arena());

@@ -49,10 +49,10 @@ Result<void> store_copies(Context& context, Inode& directory);
 
 // True if every partition can supply the units that insert_copies() needs.
 Result<bool> has_space_for_copies(Context& context);
-// Makes the local `directory` distributed, and returns its copies. The caller moves its name
-// records to their partitions. The attempt must not load `directory` again.
+// Makes the local `directory` distributed, and returns its copies, which have `kind`. The attempt
+// must not load `directory` again.
 Result<std::pmr::vector<Inode>> insert_copies(Context& context, Inode& directory,
-                                              std::string_view name);
+                                              std::string_view name, RecordKind kind);
 
 // The word with the number of subdirectories that the names of `copy` add to the base image's.
 Result<PoolOffset> locate_subdirectory_count(const Layout& layout, const Inode& copy);

@@ -7,6 +7,7 @@
 #include "fs/directory/shards.h"
 #include "fs/eviction/space_search.h"
 #include "fs/inode/directory_copies.h"
+#include "fs/lifecycle/directory_overflow.h"
 #include "fs/preallocation/block_loan.h"
 
 namespace poolfs {
@@ -62,6 +63,10 @@ Result<void> JoinedVolume::attempt_retry_action(Context& context, const RetryAct
 
 Result<void> JoinedVolume::renew_directory_time(Context& context, const ShardTime& shard_time) {
   return renew_hidden_time(context, shard_time);
+}
+
+Result<void> JoinedVolume::overflow_directory(const Caller& caller, InodeNumber directory) {
+  return poolfs::overflow_directory(volume, caller.stop_token, directory);
 }
 
 Result<void> JoinedVolume::complete_deferred_loan(const WorkerLease& writer) {

@@ -30,6 +30,7 @@ struct JoinedVolume final : private VolumeServices {
                                 const std::function<bool()>& retry_operation) override;
   Result<void> attempt_retry_action(Context& context, const RetryAction& action) override;
   Result<void> renew_directory_time(Context& context, const ShardTime& shard_time) override;
+  Result<void> overflow_directory(const Caller& caller, InodeNumber directory) override;
   Result<void> complete_deferred_loan(const WorkerLease& writer) override;
   Result<void> complete_abandoned_loan(Host& host) override;
   Result<void> read_image_file(Context& context, const ImageRecord& image, uint64_t offset,

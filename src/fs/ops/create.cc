@@ -86,8 +86,7 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory,
   const auto [child_mode, gid] = compute_child_mode_and_group(context.caller, directory, mode);
   PartitionIndex partition = directory.get_partition();
   if (directory.is_distributed()) {
-    if (!entry_name.empty())
-      partition = hash_name_to_partition(context.layout, directory.record.number, entry_name);
+    if (!entry_name.empty()) partition = get_name_partition(context.layout, directory, entry_name);
   } else if (S_ISDIR(mode)) {
     partition = TRY(choose_subdirectory_partition(context, directory, entry_name));
   }

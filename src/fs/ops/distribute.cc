@@ -6,15 +6,12 @@
 #include "fs/directory/distribution.h"
 #include "fs/directory/names.h"
 #include "fs/directory/placement.h"
+#include "fs/listing/directory_lister.h"
 #include "fs/mount_support.h"
 #include "fs/transfer_support.h"
 
 namespace poolfs {
 namespace {
-
-bool can_distribute(const Inode& directory) {
-  return !directory.is_distributed() && !directory.is_sealed && !directory.record.is_orphan();
-}
 
 // Distribution only spreads load, so a directory that is gone or lacks space is skipped.
 Result<void> ignore_obstacle(const Result<void>& result) {
@@ -63,13 +60,9 @@ Result<void> TransferSupport::distribute_path(FileSystem& file_system, const Cal
     TRY(volume.run(caller, Access::kRead, find_local_directories));
     for (; !local_directories.empty(); local_directories.pop_back()) {
       const InodeRecord& record = local_directories.back();
-      // A local directory has its name only in its parent.
-      const Listing listing =
-          TRY(file_system.list_directory({.stop_token = caller.stop_token}, record.parent));
-      const auto entry = std::ranges::find(listing.entries, record.number, &DirectoryEntry::inode);
-      if (entry == listing.entries.end()) continue;
-      TRY(distribute_named_directory(volume, caller, record.number, entry->name,
-                                     /*is_required=*/true));
+      const std::string name = TRY(find_directory_name(volume, caller.stop_token, record));
+      if (name.empty()) continue;
+      TRY(distribute_named_directory(volume, caller, record.number, name, /*is_required=*/true));
     }
     return {};
   };

@@ -43,7 +43,8 @@ struct CommitEffects {
   uint64_t written_size = 0;  // Of file data, for the TrafficRecorder.
   ShardTimes shard_times;
   std::optional<SlotIndex> slot_to_reclaim;
-  std::array<SlotLock, 2> shard_locks;  // Held until the commit has ended.
+  InodeNumber growing_directory = kNoInode;  // It may have to overflow from its partition.
+  std::array<SlotLock, 2> shard_locks;       // Held until the commit has ended.
 };
 
 // One attempt of one operation.

@@ -47,6 +47,9 @@ Result<void> Volume::run_operation(const Caller& caller, Access access, Body bod
     });
     if (is_time_outdated) [[unlikely]]
       renew_directory_times(caller, outputs.shard_times);
+    // An error is ignored, since the change itself has committed.
+    if (outputs.growing_directory != kNoInode && access == Access::kWrite) [[unlikely]]
+      std::ignore = services_.overflow_directory(caller, outputs.growing_directory);
     if (get_retry_reason(result) == RetryReason::kNeedsRetryAction) {
       TRY(run_retry_action(caller, outputs.retry_action, access));
       continue;
@@ -113,6 +116,7 @@ Result<void> Volume::run_on_worker(const WorkerLease& lease, const Caller& calle
   tree_counters_.apply_changes(effects.usage_changes, [this] { return get_clock().get_time(); });
   if (effects.slot_to_reclaim) orphans_.push(*effects.slot_to_reclaim);
   outputs.shard_times = effects.shard_times;
+  outputs.growing_directory = effects.growing_directory;
   return {};
 }
 

@@ -41,6 +41,7 @@ class VolumeServices {
   // One attempt of an action other than kBorrowWriter.
   virtual Result<void> attempt_retry_action(Context& context, const RetryAction& action) = 0;
   virtual Result<void> renew_directory_time(Context& context, const ShardTime& shard_time) = 0;
+  virtual Result<void> overflow_directory(const Caller& caller, InodeNumber directory) = 0;
   virtual Result<void> complete_deferred_loan(const WorkerLease& writer) = 0;
   virtual Result<void> complete_abandoned_loan(Host& host) = 0;
   // See fs/data/image_file_cache.h.
@@ -147,6 +148,7 @@ class Volume {
   struct AttemptOutputs {
     RetryAction retry_action;
     ShardTimes shard_times;
+    InodeNumber growing_directory = kNoInode;
     uint16_t tree = 0;        // The cache tree that it has accessed.
     uint64_t byte_count = 0;  // That it has written, or the size of its hit.
   };

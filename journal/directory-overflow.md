@@ -1,0 +1,44 @@
+# A plain directory that outgrows its partition
+
+## Problem
+
+A local directory has all its names in one partition. File data and inodes could already leave it, so one directory held 7/8 of the pool's bytes, but only about 3/4 of one
+partition's entries. `exhaust-records` on three partitions got ENOSPC at 1,607 of the required 2,562 files. Partitions could not become the default like that:
+a striped pool had no such limit.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Document the limit | The state before. With 16 partitions, a flat cache of small files ends at a tenth of the pool |
+| Distribute every directory at its 17th name, in one commit | Every `stat`, listing and `rmdir` of an ordinary source directory would need all partitions |
+| Move the names in the background | It needs a state in which a name is in either partition anyway, and a mover that any host can finish |
+| Distribute it, and leave the names where they are | **Chosen.** One commit for any size. A lookup tries two partitions |
+
+The trigger is need, not size: the partition's entries are overfull, by the estimate that already moves inodes away. My first idea was a size threshold of 1/16 of a partition.
+It misses ccache's layout, whose 256 directories are all created in one empty partition, and each stay below that.
+
+## Wrong guesses, in order
+
+All figures are the files at the first ENOSPC of the fault test, with three partitions and six hosts.
+
+| Step | `exhaust-records` | `exhaust-table` | What was wrong |
+|---|--:|--:|---|
+| Before | 1,607 of 2,562 | fails | |
+| New names are hashed over the *other* partitions | 2,255 of 2,562 | 2,088 of 2,126 | The workers' emergency reserves exist in every partition, and took 11% of this small heap |
+| `mkfs` limits the workers so that reserves take 1/16, and the tolerated excess shrinks with the free space | 2,293 of 2,352 | 2,039 of 2,126 | See the next two rows |
+| Reserves take 1/32. A change of the *table's* fullness outdates the estimate, and refills of records are sized by the table | | passes, 4 of 4 | With ample records, 1/64 of the record heap was a third of the table |
+| A search for space releases a worker's removal logs in all partitions | 2,082 to 2,350 of 2,352 in 2 of 12 runs | | The exhausted partition had released its logs, so it looked emptiest, and inodes took the records that only it could give to names |
+| A name may go to the home too | passes, 8 of 8 | passes, 8 of 8 | Removing the oldest files empties the home, and no new name could use it |
+
+The required count fell from 2,562 to 2,352 because the test takes 7/8 of the heap's capacity, which includes the reserves. The 5,200 usable records are the same.
+
+I had wanted the invariant "no name is ever inserted into the home", since an absence there is then permanent. Giving it up costs little. An insertion into the home also writes
+the bucket version in the hashed partition, so it is a commit across two partitions, and two insertions of one name always share a word.
+
+## Cost
+
+A miss in an overflowed directory takes three round trips instead of one, and a hit two or three. Both still need the home's server. That is the price of a directory that
+would otherwise give ENOSPC, so it is not optimized: cache trees distribute their directories from the start.
+
+The record kind 0x31 is new, so a directory overflows only from level 1 on.
