@@ -130,6 +130,9 @@ struct PathQuery {
   std::span<const std::string> paths{};  // Relative to `directory`.
   PathPurpose purpose = PathPurpose::kLookUp;
   int flags = 0;  // For kRead, 0 or O_NOATIME. For kAccess, the mask.
+  // The times of an inode may then be from just after its lookup, as if get_attributes() had
+  // followed. That saves a round trip if the name and the inode are in different partitions.
+  bool accepts_later_times = false;
 };
 
 struct PathStep {

@@ -186,7 +186,7 @@ bool has_fingerprint(const Bucket& bucket, const KeyHash& hash) {
 // The free slot is a guess. If it is wrong, the same batch has fetched both buckets for the second
 // attempt. Returns false if the caller must scan.
 bool assume_absence(Transaction& txn, TableEntry& entry) {
-  if (!txn.get_connection().is_remote() || txn.get_conflict_count() > 1) return false;
+  if (!txn.can_assume()) return false;
   const Layout& layout = txn.get_layout();
   if (const auto buckets = find_hinted_buckets(txn, entry.hash)) {
     if (has_fingerprint(buckets->front(), entry.hash) ||

@@ -111,9 +111,11 @@ size_t Transaction::append_commit(auto& batch) {
     }
     return get_progress(executor.get_failed_index(), comparison_end, executor.size());
   }
-  batch_ = assumptions_;
-  append_prefetches();
+  // The data comes first, so that no failed assumption skips it.
+  batch_.clear();
   data_writes_.append_writes(batch_, connection_);
+  batch_.insert(batch_.end(), assumptions_.begin(), assumptions_.end());
+  append_prefetches();
   const size_t comparison_end = append_commit(batch_);
   if (get_layout().is_partitioned()) return execute_partitioned_commit();
   return get_progress(TRY(execute_commit_batch()), comparison_end, batch_.size());
@@ -122,9 +124,6 @@ size_t Transaction::append_commit(auto& batch) {
 Result<size_t> Transaction::execute_commit_batch() {
   const size_t failed_index = TRY(connection_.execute_writes(batch_));
   data_writes_.record_sent_writes();
-  // The data writes follow the assumptions, so they were skipped if one of those has failed.
-  if (failed_index < batch_.size() && batch_[failed_index].kind >= PoolOperation::Kind::kRetag)
-    data_writes_.forget_sent_writes();
   update_cache();
   return failed_index;
 }

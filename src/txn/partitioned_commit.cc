@@ -119,7 +119,6 @@ Result<Transaction::CommitProgress> Transaction::execute_partitioned_commit() {
   if (is_voting_) {
     if (TRY(failed_index) == batch_.size()) return CommitProgress::kVoted;
     // An assumption may have failed in another partition than the first failure.
-    data_writes_.forget_sent_writes();
     stored_hazard_ = staged_hazard_ = {};
     return CommitProgress::kCasFailed;
   }

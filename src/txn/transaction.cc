@@ -57,8 +57,19 @@ Result<Word> Transaction::fetch_remote_word(PoolOffset address) {
     TRY(fetch_snapshot());
   }
   const Snapshot::LoadedWord loaded = *snapshot_.find_word(address);
-  is_validated_ = is_validated_ && loaded.is_stable && !is_fetch_unordered_;
+  is_validated_ = is_validated_ && is_current_with_read_set(loaded);
   return resolve(address, loaded.word);
+}
+
+// Requires a validated read set.
+bool Transaction::is_current_with_read_set(const Snapshot::LoadedWord& loaded) const {
+  if (!is_fetch_unordered_) return loaded.is_stable;
+  // Invariant 6.
+  const TransactionId writer = poolfs::get_transaction_id(loaded.word);
+  return is_clean(loaded.word) && get_transaction_worker(writer) != kNoWorker &&
+         std::ranges::any_of(accesses_, [writer](const Access& access) {
+           return poolfs::get_transaction_id(access.original) == writer;
+         });
 }
 
 Snapshot& Transaction::begin_snapshot() {
@@ -91,17 +102,22 @@ Result<uint64_t> Transaction::load_unvalidated(PoolOffset address) {
   return TRY(load_word(connection_, address)).value;
 }
 
-Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t word_count) {
+Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t word_count,
+                                                  std::optional<PoolOffset> guard) {
   const std::span<Word> words = allocate_words(word_count);
+  const auto* loaded_guard = guard ? snapshot_.find_word(*guard) : nullptr;
+  const bool is_ordered =
+      !is_fetch_unordered_ || (loaded_guard != nullptr && loaded_guard->is_stable &&
+                               loaded_guard->word == TRY(load_original(*guard)));
   for (uint32_t index = 0; index < word_count && is_validated_; ++index) {
     const auto* loaded = snapshot_.find_word(get_word_address(address, index));
-    is_validated_ =
-        loaded != nullptr && loaded->is_stable && is_clean(loaded->word) && !is_fetch_unordered_;
+    is_validated_ = loaded != nullptr && loaded->is_stable && is_clean(loaded->word) && is_ordered;
     if (is_validated_) words[index] = loaded->word;
   }
   if (is_validated_) return words;
   if (metadata_cache_ != nullptr) {
-    prefetches_.push_back(samples_.emplace_back(PoolOperation::make_load(address, words)));
+    samples_.push_back(
+        {prefetches_.emplace_back(PoolOperation::make_load(address, words)), guard.has_value()});
   } else {
     TRY(load_words(connection_, address, words));
   }
@@ -110,9 +126,10 @@ Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t w
 
 // Follows the batch that has loaded the samples.
 Result<void> Transaction::resolve_samples() {
-  for (const PoolOperation& load : samples_) {
+  for (const auto& [load, has_guard] : samples_) {
     const std::span words(static_cast<Word*>(load.output), load.length / kWordSize);
-    if (is_fetch_unordered_ || !std::ranges::all_of(words, is_clean)) has_later_value_ = true;
+    if ((is_fetch_unordered_ && !has_guard) || !std::ranges::all_of(words, is_clean))
+      has_later_value_ = true;
     TRY(resolve_words(connection_, load.offset, words));
   }
   samples_.clear();
@@ -127,8 +144,8 @@ void Transaction::store_private(PoolOffset address, const Word& original, uint64
 
 Result<void> Transaction::add_to_read_set(PoolOffset address, const Word& word) {
   const auto* loaded = snapshot_.find_word(address);
-  is_validated_ = is_validated_ && loaded != nullptr && loaded->is_stable && loaded->word == word &&
-                  !is_fetch_unordered_;
+  is_validated_ = is_validated_ && loaded != nullptr && loaded->word == word &&
+                  is_current_with_read_set(*loaded);
   return add_loaded_word(address, word);
 }
 
@@ -237,15 +254,21 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   append_hazard(batch_);
   const size_t first_comparison = batch_.size();
   append_comparisons(batch_, true);
-  if (kind == ReadBatch::kGuardedReads && is_validated_) {
+  const PartitionSet partitions = get_layout().find_partitions(batch_);
+  // Invariant 5: these comparisons could only repeat the previous validation.
+  const bool skips_validation =
+      kind == ReadBatch::kSnapshot && is_validated_ && partitions.size() > 1 && !stores_hazard;
+  if (skips_validation) {
+    batch_.resize(first_comparison);
+  } else if (kind == ReadBatch::kGuardedReads && is_validated_) {
     for (PoolOperation& comparison : std::span(batch_).subspan(first_comparison)) {
       comparison.desired = validation_version_;
     }
   } else if (metadata_cache_ != nullptr) {
     validation_version_ = connection_.get_version();
   }
-  const PartitionSet partitions = get_layout().find_partitions(batch_);
-  if (!global_refreshes_.empty()) insert_global_loads(batch_.size(), partitions);
+  if (!global_refreshes_.empty())
+    insert_global_loads(batch_.size(), get_layout().find_partitions(batch_));
   snapshot_.clear_results();
   if (stores_hazard) stored_hazard_ = {};
   const size_t failed_index = TRY(stores_hazard || writes_data ? connection_.execute_writes(batch_)
@@ -257,7 +280,7 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
     snapshot_.collect_results(std::span(batch_).subspan(assumption_count), *metadata_cache_);
   update_cache();
   is_fetch_unordered_ = partitions.size() > 1;
-  has_later_value_ = false;
+  has_later_value_ = has_later_value_ && skips_validation;
   is_validated_ = failed_index == batch_.size();
   if (!is_validated_) return request_retry(RetryReason::kConflict);
   return resolve_samples();

@@ -14,6 +14,8 @@
 // 5. A batch for several partitions has no order. Its comparisons show that the words which were
 //    loaded before it held their values when it began (R1), but they validate nothing that the same
 //    batch loads. That takes a further batch.
+// 6. The exception is a word with the transaction ID of a validated word. That transaction was
+//    decided before the validation, so the word has had its value from then until its load.
 #pragma once
 
 #include <algorithm>
@@ -112,10 +114,12 @@ class Transaction {
     if (metadata_cache_ != nullptr) metadata_cache_->words.insert(address, word);
   }
 
-  // The next two functions let a remote host commit without first loading a word. Its next batch
+  // Assumptions let a remote host commit without first loading a word. Its next batch
   // checks the assumptions in the order of the calls, and the attempt has a conflict if one is
   // wrong.
   //
+  // Later attempts load the words, so that wrong assumptions cannot starve an operation.
+  bool can_assume() const { return metadata_cache_ != nullptr && conflict_count_ <= 1; }
   // Assumes that the word is clean and has `value`, and adds it to the read set. A CAS must know
   // the whole word, so the batch first replaces its transaction ID by one that this host has
   // chosen. Like a rollback, that changes no value, and only makes other readers of the word retry.
@@ -157,7 +161,9 @@ class Transaction {
 
   // Loads words that do not join the read set. They are in the result once validate() has returned,
   // and each value is one that its word held while the read set so far was current.
-  Result<std::span<const Word>> sample(PoolOffset address, uint32_t word_count);
+  // With a `guard`, which is a word of the read set in the same partition, only that was current.
+  Result<std::span<const Word>> sample(PoolOffset address, uint32_t word_count,
+                                       std::optional<PoolOffset> guard = std::nullopt);
   // Runs loads whose words do not join the read set. The caller resolves those that are not clean.
   Result<void> execute_loads(std::span<const PoolOperation> loads);
   Result<Word> resolve(PoolOffset address, const Word& word);
@@ -257,6 +263,11 @@ class Transaction {
     std::span<const std::byte> bytes;
   };
 
+  struct Sample {
+    PoolOperation load;
+    bool has_guard = false;
+  };
+
   struct Hazard {
     PoolOffset slot{};
     uint64_t value = 0;
@@ -301,6 +312,7 @@ class Transaction {
   Result<Access*> fetch_access(PoolOffset address);
   Result<void> add_loaded_word(PoolOffset address, const Word& word);
   Result<Word> fetch_remote_word(PoolOffset address);
+  bool is_current_with_read_set(const Snapshot::LoadedWord& loaded) const;
   // Returns a copy that is valid while `guard` holds `guard_word`.
   std::optional<CachedCopy> find_cached_copy(PoolOffset guard, const Word& guard_word,
                                              PoolOffset offset) const;
@@ -373,7 +385,7 @@ class Transaction {
   DataWrites data_writes_;
   std::vector<PoolOperation> assumptions_;
   std::vector<PoolOperation> prefetches_;
-  std::vector<PoolOperation> samples_;  // The elements of `prefetches_` that sample() has added.
+  std::vector<Sample> samples_;  // The elements of `prefetches_` that sample() has added.
   std::vector<Region> global_refreshes_;
   std::vector<PoolOperation> last_batch_;  // Of execute_partitioned_commit().
   std::vector<StagedCopy> staged_copies_;

@@ -245,6 +245,20 @@ TEST_F(RoundTripTest, RepeatedReadFetchesNoContentUntilTheEntryChanges) {
   EXPECT_EQ(count_round_trips([&] { EXPECT_ERRNO(read_entry(), ENOENT); }), 1);
 }
 
+TEST_F(RoundTripTest, PublicationAtAPath) {
+  REQUIRE(host_->create_cache_tree({}, parent_, {.is_independent = true}));
+  const Step publish = [&](auto& name) {
+    REQUIRE(host_->publish_entry({}, kRootInode, "d/" + name, std::as_bytes(std::span(name)), {}));
+  };
+  expect_round_trips(
+      "publication of a new name", 1, [](auto&) {}, publish, kRefillExcess);
+  expect_round_trips(
+      "publication after a miss", 1, [&](auto& name) { look_up_missing(name); }, publish,
+      kRefillExcess);
+  expect_round_trips(
+      "replacement", 2, [&](auto& name) { create_elsewhere(name); }, publish, kRefillExcess);
+}
+
 TEST_F(RoundTripTest, WholePaths) {
   REQUIRE(host_->create_cache_tree({}, parent_, {.is_independent = true}));
   for (const char* path : {"d/a", "d/a/b", "d/a/b/c"}) REQUIRE(host_.make_directory(path));

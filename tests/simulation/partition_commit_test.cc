@@ -61,6 +61,47 @@ TEST_F(PartitionCommitTest, RenameBetweenPartitionsTakesTwoBatches) {
   EXPECT_EQ(batch_counts[batch_counts.size() / 2], 2U) << testing::PrintToString(batch_counts);
 }
 
+TEST_F(PartitionCommitTest, LookupOfRenamedFileTakesTwoBatches) {
+  const std::string name = "name";
+  const InodeNumber file = create_source_file(get_first());
+  REQUIRE(get_first().rename({}, source_, "file", target_, name, RenameMode::kReplace));
+  const auto count_batches = [&](bool accepts_later_times) {
+    const uint64_t initial_count = get_second().get_counter(Counter::kBatches);
+    const ResolvedPaths result = REQUIRE(get_second().resolve_paths(
+        {},
+        {.directory = target_, .paths = {&name, 1}, .accepts_later_times = accepts_later_times}));
+    EXPECT_EQ(REQUIRE(result.steps.at(0).attributes).inode, file);
+    return get_second().get_counter(Counter::kBatches) - initial_count;
+  };
+  for (const InodeNumber directory : {source_, target_})
+    REQUIRE(get_second().get_attributes({}, directory));
+  EXPECT_EQ(count_batches(true), 2U) << "first lookup";
+  EXPECT_EQ(count_batches(true), 2U) << "repeated lookup";
+  EXPECT_EQ(count_batches(false), 3U);
+}
+
+TEST_F(PartitionCommitTest, PublicationOfNewNameTakesOneRequest) {
+  const InodeNumber tree = make_directory(kRootInode, "tree");
+  REQUIRE(get_first().create_cache_tree({}, tree, {.is_independent = true}));
+  const auto count_requests = [&] {
+    uint64_t count = 0;
+    for (const SimulatedServer& server : cluster_.get_simulator().get_servers())
+      count += server.get_request_count();
+    return count;
+  };
+  std::vector<uint64_t> request_counts;
+  for (int index = 0; index < 200; ++index) {
+    const uint64_t initial_count = count_requests();
+    REQUIRE(get_first().publish_entry({}, kRootInode, fmt::format("tree/{}", index),
+                                      get_bytes(kContent), {}));
+    request_counts.push_back(count_requests() - initial_count);
+  }
+  // The others are first in their partition, refill a reservation, or guess a slot that is in use.
+  std::ranges::sort(request_counts);
+  EXPECT_EQ(request_counts[request_counts.size() / 4], 1U)
+      << testing::PrintToString(request_counts);
+}
+
 TEST_F(PartitionCommitTest, DirectoryShowsRenamesWithoutAnotherPartition) {
   const auto get_version = [&](InodeNumber directory) {
     return REQUIRE(MountSupport::get_directory_state(get_second(), {}, directory)).rename_version;

@@ -17,6 +17,7 @@ inline constexpr uint32_t kPathGuardCount = 61;
 struct PathDirectory {
   InodeNumber number{};
   uint64_t content_version = 0;
+  PartitionIndex partition{};  // Of the copy that the attempt has loaded.
 
   bool operator==(const PathDirectory&) const = default;
 };
@@ -31,6 +32,12 @@ void refresh_all_path_guards(Context& context, const Inode& directory);
 // `partition` is that of the commit. Any copy's guard protects a distributed directory.
 Result<void> require_unchanged_path(Context& context, const PathDirectories& directories,
                                     PartitionIndex partition);
+// True if assume_unchanged_path() can replace refresh_path_guards() and require_unchanged_path().
+bool can_assume_unchanged_path(const Context& context, const PathDirectories& directories,
+                               PartitionIndex partition);
+// Needs no round trip before the commit, whose batch gives each guard a known transaction ID, and
+// compares the directories afterwards.
+Result<void> assume_unchanged_path(Context& context, const PathDirectories& directories);
 // Writes the guards of this copy alone. A distributed directory needs kInvalidating instead.
 Result<void> invalidate_path_guards(Context& context, const Inode& directory);
 

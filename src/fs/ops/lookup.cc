@@ -37,9 +37,12 @@ Result<Inode> look_up_inode(Context& context, const Inode& parent, std::string_v
   return load_directory(context, parent.record.parent, parent.get_partition());
 }
 
-Result<std::span<const Word>> sample_times(Context& context, const Inode& inode) {
+Result<std::span<const Word>> sample_times(Context& context, const Inode& inode,
+                                           bool accepts_later_times) {
   if (!inode.is_in_overlay()) return std::span<const Word>();
-  return context.txn.sample(get_inode_word(context.layout, inode, kAccessTimeWord), kWordsPerLine);
+  return context.txn.sample(
+      get_inode_word(context.layout, inode, kAccessTimeWord), kWordsPerLine,
+      accepts_later_times ? std::optional(get_inode_slot(context.layout, inode)) : std::nullopt);
 }
 
 Result<Attributes> make_lookup_attributes(Context& context, const Inode& inode,

@@ -17,7 +17,8 @@ Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::st
 Result<Attributes> get_lookup_attributes(Context& context, const Inode& inode);
 // Loads the times of `inode` without adding them to the read set. Otherwise each touch of a popular
 // file would make concurrent lookups retry.
-Result<std::span<const Word>> sample_times(Context& context, const Inode& inode);
+Result<std::span<const Word>> sample_times(Context& context, const Inode& inode,
+                                           bool accepts_later_times = false);
 // `times` are from sample_times(), and the transaction has been validated since.
 Result<Attributes> make_lookup_attributes(Context& context, const Inode& inode,
                                           std::span<const Word> times);

@@ -78,7 +78,7 @@ class PathResolver {
   Result<void> add_inode(const Inode& inode, bool needs_stat) {
     FoundInode& found = inodes_.emplace_back(inode, result_.steps.size(), needs_stat);
     if (needs_stat) return refresh_attributes(context_, inode);
-    found.times = TRY(sample_times(context_, inode));
+    found.times = TRY(sample_times(context_, inode, query_.accepts_later_times));
     return {};
   }
 
@@ -147,6 +147,7 @@ Result<std::vector<ScannedAbsence>> fetch_last_names(Context& context,
     const auto location = find_parent(context, path);
     if (!location && is_unusable_file(location.error())) continue;
     const auto [parent, entry_name] = TRY(location);
+    if (parent.record.has_overflowed()) continue;  // One scan shows no absence.
     path_indices.push_back(&path - paths.data());
     keys.push_back({RecordKind::kName, parent.record.number, entry_name,
                     get_name_partition(context.layout, parent, entry_name)});
@@ -184,7 +185,7 @@ Result<std::pair<Inode, std::string_view>> find_parent(Context& context, std::st
   Inode inode = TRY(load_path_start(context, start, path));
   while (true) {
     if (directories != nullptr)
-      directories->push_back({inode.record.number, inode.content_version});
+      directories->push_back({inode.record.number, inode.content_version, inode.get_partition()});
     const std::string_view entry_name = take_name(path);
     if (path.empty()) return std::pair(inode, entry_name);
     inode = TRY(look_up_inode(context, inode, entry_name));

@@ -21,7 +21,13 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
                            PublishCondition condition) {
   if (is_dot_or_dot_dot(entry_name)) return make_error(EISDIR);
   TRY(prefetch_removal_log(context.txn, directory.get_partition()));
-  Target target{TRY(find_name(context, directory, entry_name, DependentReadScope::kRemoval))};
+  // Assuming that the name is new saves a round trip if it is, and costs one otherwise.
+  bool& has_found_target = get_worker_state(context.worker).has_found_target;
+  Target target{
+      TRY(find_name(context, directory, entry_name,
+                    condition.allows_missing && !has_found_target ? DependentReadScope::kInsertion
+                                                                  : DependentReadScope::kRemoval))};
+  has_found_target = target.name.exists();
   TRY(check_may_create(context.caller, directory));
   if (target.name.exists()) {
     target.replaced = TRY(load_named_inode(context, target.name));
@@ -125,9 +131,11 @@ Result<InodeNumber> publish_at_path(Volume& volume, const Caller& caller, InodeN
     if (name.empty() || path.ends_with('/')) return make_error(EISDIR);
     if (directory.record.cache_tree == 0) return make_error(EXDEV);
     const PartitionIndex partition = get_name_partition(context.layout, directory, name);
-    refresh_path_guards(context, directories, partition);
+    const bool assumes_path = can_assume_unchanged_path(context, directories, partition);
+    if (!assumes_path) refresh_path_guards(context, directories, partition);
     const InodeNumber number = TRY(publish(context, directories, directory, name));
-    TRY(require_unchanged_path(context, directories, partition));
+    TRY(assumes_path ? assume_unchanged_path(context, directories)
+                     : require_unchanged_path(context, directories, partition));
     return number;
   });
 }

@@ -98,6 +98,9 @@ Result<void> move_inode(Context& context, Inode& inode, const Side& origin,
   } else if (TRY(update_moved_file(context, inode, origin, destination))) {
     TRY(split_large_root(context, inode));
     TRY(store_inode(context, inode));
+  } else if (inode.is_in_overlay() && inode.get_partition() != destination.name.partition) {
+    // A lookup needs no validation of the name if both slots have one transaction ID.
+    TRY(add_entry_to_write_set(context.txn, inode.entry));
   }
   TRY(update_change_time(context, inode));
   return store_last_use(context, inode);

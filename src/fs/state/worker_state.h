@@ -28,6 +28,7 @@ struct WorkerState final : Worker::Extension {
   std::array<ShardHint, 31> shard_hints{};  // By the directory's line.
   RetentionBounds retention_bounds;
   std::array<InodeNumber, kMaxPartitionCount> next_inode_numbers{};  // Each may be kNoInode.
+  bool has_found_target = false;  // The name of its latest publication existed.
   std::optional<LoanRecord> deferred_loan;
 };
 

@@ -144,8 +144,8 @@ Result<Attributes> PoolHandler::find_child(const RequestContext& context, const 
   }
   if (!is_remote_) return file_system_.lookup(caller, context.node.inode, key.name);
   const std::string name(key.name);
-  const ResolvedPaths resolved =
-      TRY(file_system_.resolve_paths(caller, {context.node.inode, {&name, 1}}));
+  const ResolvedPaths resolved = TRY(file_system_.resolve_paths(
+      caller, {.directory = context.node.inode, .paths = {&name, 1}, .accepts_later_times = true}));
   parent = resolved.directory;
   return resolved.steps.at(0).attributes;
 }
