@@ -99,7 +99,7 @@ def pack_file(path: Path) -> dict[str, Any]:
     chunks = []
     with path.open("rb", buffering=0) as file, contextlib.suppress(OSError):  # ENXIO at the end.
         while chunk := file.read(CHUNK_SIZE):
-            if chunk.count(0) < len(chunk):
+            if chunk != bytes(len(chunk)):
                 chunks.append([file.tell() - len(chunk),
                                base64.b64encode(zlib.compress(chunk, 1)).decode()])
             file.seek(file.tell(), os.SEEK_DATA)

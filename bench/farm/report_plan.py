@@ -87,11 +87,12 @@ def format_timeline(result: dict[str, Any]) -> str:
             count, p99, maximum = probes[group][second]
             lines[-1] += f" | {count} {format_number(p99)} {format_number(maximum)}"
     if probes:
-        values = [p99 for count, p99, _ in probes["other"] if count]
+        # In second 0, the hosts open their connections.
+        values = [p99 for count, p99, _ in probes["other"][1:] if count]
         usual_p99, worst_p99 = get_quantile(values, 0.5), max(values, default=math.nan)
         lines.append(f"partitions without a copy on {probes['lost_servers']}: p99 {usual_p99:.1f} "
-                     f"in the median second, {worst_p99:.1f} in the worst, ratio "
-                     f"{worst_p99 / usual_p99:.2f}; {probes['error_count']} probe errors "
+                     f"in the median second, {worst_p99:.1f} in the worst after 0, "
+                     f"ratio {worst_p99 / usual_p99:.2f}; {probes['error_count']} probe errors "
                      f"{probes['errors']}")
     return "\n".join(lines)
 
