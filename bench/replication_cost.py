@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the latency of a striped pool with one copy and with two, and the stall of a failover.
+"""Measures the latency of a pool with one copy and with two, and the stall of a failover.
 
 Every connection to a server passes a proxy that delays it, so servers are as far from each other
 as from the hosts. Needs FUSE.
@@ -93,12 +93,10 @@ class Farm(contextlib.ExitStack):
     def start_servers(self, replica_count: int) -> str:
         member_count = self.options.servers
         members = [[self.start_proxy() for _ in range(replica_count)] for _ in range(member_count)]
-        first_path = self.directory / "pool0.0"
-        self.run_command("mkfs", first_path, "--size=1G", f"--servers={member_count}")
+        path = self.directory / "pool"
+        self.run_command("mkfs", path, "--size=1G", f"--partitions={member_count}")
         for index, replicas in enumerate(members):
-            if index > 0:
-                self.run_command("mkfs", self.directory / f"pool{index}.0", f"--member={index}",
-                                 "--of", first_path)
+            os.rename(f"{path}{index or ''}", f"{path}{index}.0")
             for replica, (proxy, server) in enumerate(replicas):
                 peer_options = [f"--advertise={proxy}", f"--peer={replicas[replica - 1][0]}",
                                 f"--arbiter={members[index - 1][0][0]}"]

@@ -92,8 +92,8 @@ Result<void> check_clean_shutdown(const std::shared_ptr<Pool>& pool);
 
 // Makes a mapped pool usable whatever its origin, after the caller has judged it by check_pool().
 // Every host that it lists is declared dead, and fails with EIO if it reconnects. Fails with EBUSY
-// while a host or server of this machine uses the pool. For a striped pool, call it on the file of
-// every member.
+// while a host or server of this machine uses the pool. For a partitioned pool, call it on the file
+// of every member.
 Result<void> accept_pool(const std::shared_ptr<Pool>& pool);
 
 struct FenceOptions {

@@ -34,9 +34,6 @@ struct MakePoolOptions {
   uint64_t record_count = 0;
   uint64_t word_line_count = 0;
   uint64_t listing_page_count = 0;
-  // Above 1, the file data is striped over this many memory servers. `size` is then their total,
-  // and make_pool() creates member 0, which also holds the base image and all metadata.
-  uint32_t server_count = 1;
   // Allows replacing existing data. A pool that is in use is still refused with EBUSY.
   bool should_overwrite = false;
   // Called from any thread, one call at a time.
@@ -55,10 +52,5 @@ struct MakePoolOptions {
 // Creates a pool file, or formats a DAX device. A file appears at `path` complete or not at all,
 // and a file that it replaces stays intact until then.
 Result<void> make_pool(const std::filesystem::path& path, const MakePoolOptions& options);
-
-// Creates the file of member `member_index`, from 1 on, of the striped pool to which `other_member`
-// belongs. That is open_pool() of one member's file or server.
-Result<void> make_pool_member(const std::filesystem::path& path, Pool& other_member,
-                              uint32_t member_index, bool should_overwrite = false);
 
 }  // namespace poolfs

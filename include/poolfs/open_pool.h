@@ -39,8 +39,8 @@ struct ServerStatus {
   std::vector<ServerRoundTrip> round_trips{};   // One for each server of `url`.
 };
 
-// `location` is a pool file, a DAX device or tcp://HOST:PORT. For a striped pool it lists the
-// servers of all members in order: tcp://HOST0:PORT,HOST1:PORT.
+// `location` is a pool file, a DAX device or tcp://HOST:PORT. For a partitioned pool it lists
+// the servers of all members in order: tcp://HOST0:PORT,HOST1:PORT.
 Result<std::shared_ptr<Pool>> open_pool(const std::string& location,
                                         const PoolOptions& options = {});
 

@@ -4,29 +4,14 @@
 #include "pool/integrity/dirty_flag.h"
 #include "pool/integrity/replica_record.h"
 #include "pool/mapped/file_lock.h"
-#include "pool/striped/striped_member.h"
+#include "pool/partitioned/member_connection.h"
 
 namespace poolfs {
 namespace {
 
-// The hosts of a copy may still use the original. The dead records therefore name no incarnation,
-// so that their recovery does not remove the liveness evidence of those hosts.
-Result<void> declare_all_hosts_dead(ReconnectingConnection& connection) {
-  Environment& environment = connection.get_pool_context().environment;
-  const auto hosts = TRY(load_host_table(connection));
-  for (uint32_t index = 0; index < hosts.size(); ++index) {
-    const HostRecord record = hosts[index].get_record();
-    if (record.state == HostState::kFree) continue;
-    TRY(reset_host_record(connection, HostIndex{index}, hosts[index].record_word));
-    if (environment.probe_liveness(record.incarnation) == Liveness::kGone) {
-      environment.remove_liveness_evidence(record.incarnation);
-    }
-  }
-  return {};
-}
-
-// The same for the records and copies in one partition. A word that is not clean may belong to a
-// transaction with other partitions, which cannot be helped here, and which keeps the word's value.
+// Like declare_all_hosts_dead(), for the records and copies in one partition. A word that is not
+// clean may belong to a transaction with other partitions, which cannot be helped here, and which
+// keeps the word's value.
 Result<void> declare_partition_hosts_dead(const MappedPool& member, const Layout& layout,
                                           PartitionIndex partition) {
   const PoolMemory& memory = member.get_memory();
@@ -45,6 +30,22 @@ Result<void> declare_partition_hosts_dead(const MappedPool& member, const Layout
 }
 
 }  // namespace
+
+// The hosts of a copy may still use the original. The dead records therefore name no incarnation,
+// so that their recovery does not remove the liveness evidence of those hosts.
+Result<void> declare_all_hosts_dead(ReconnectingConnection& connection) {
+  Environment& environment = connection.get_pool_context().environment;
+  const auto hosts = TRY(load_host_table(connection));
+  for (uint32_t index = 0; index < hosts.size(); ++index) {
+    const HostRecord record = hosts[index].get_record();
+    if (record.state == HostState::kFree) continue;
+    TRY(reset_host_record(connection, HostIndex{index}, hosts[index].record_word));
+    if (environment.probe_liveness(record.incarnation) == Liveness::kGone) {
+      environment.remove_liveness_evidence(record.incarnation);
+    }
+  }
+  return {};
+}
 
 Result<void> check_clean_shutdown(const std::shared_ptr<Pool>& pool) {
   const auto* mapped_pool = dynamic_cast<const MappedPool*>(pool.get());
@@ -78,10 +79,10 @@ Result<void> accept_pool(const std::shared_ptr<Pool>& pool) {
   // The flag is cleared last, so that an interrupted call leaves the pool refused.
   TRY(clear_batch_history(mapped_pool->get_memory()));
   if (label) TRY(clear_high_water_marks(mapped_pool->get_memory()));
-  if (label && label->geometry.is_partitioned()) {
+  if (label) {
     TRY(declare_partition_hosts_dead(*mapped_pool, pool_context->layout,
                                      PartitionIndex{label->member_index}));
-  } else if (!label || label->member_index == 0) {
+  } else {
     TRY(declare_all_hosts_dead(connection));
   }
   record_acceptance(mapped_pool->get_memory(), /*is_torn=*/!check_dirty_flag(*mapped_pool));

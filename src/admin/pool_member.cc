@@ -1,7 +1,6 @@
 #include "admin/pool_member.h"
 
 #include "format/level_word.h"
-#include "poolfs/make_pool.h"
 
 namespace poolfs {
 namespace {
@@ -13,7 +12,7 @@ constexpr uint64_t kReplicaFeatures = kReplicationFeature | kPageSumsFeature;
 
 std::optional<MemberLabel> read_member_label(Pool& pool) {
   const Result<Superblock> superblock = fetch_unchecked_superblock(pool);
-  if (!superblock || !superblock->is_member() || pool.get_member_count() != 1 ||
+  if (!superblock || !superblock->is_partitioned() || pool.get_member_count() != 1 ||
       !decode_superblock(pool, *superblock)) {
     return std::nullopt;
   }
@@ -80,28 +79,6 @@ Result<void> make_empty_member(const std::filesystem::path& path, const Superblo
   const NewPoolFile file = TRY(NewPoolFile::create(TRY(resolve_pool_path(path)), should_overwrite));
   TRY(initialize_member(file, superblock, member_index));
   return file.publish_file();
-}
-
-Result<void> make_pool_member(const std::filesystem::path& path, Pool& other_member,
-                              uint32_t member_index, bool should_overwrite) {
-  const Superblock superblock = TRY(fetch_unchecked_superblock(other_member));
-  if (superblock.is_partitioned()) {
-    return make_error(EINVAL,
-                      "{}: the pool is partitioned, and mkfs has created the file of each "
-                      "member; copy that one to its machine",
-                      other_member.get_location());
-  }
-  if (superblock.needs_upgrade() || !superblock.is_striped()) {
-    return make_error(EINVAL, "{}: the pool is not striped; create member 0 with mkfs --servers",
-                      other_member.get_location());
-  }
-  TRY(decode_superblock(other_member, superblock));
-  const uint32_t member_count = superblock.label.geometry.member_count;
-  if (member_index == 0 || member_index >= member_count) {
-    return make_error(EINVAL, "{}: the pool has {} members, so --member is 1 to {}, not {}",
-                      other_member.get_location(), member_count, member_count - 1, member_index);
-  }
-  return make_empty_member(path, superblock, member_index, should_overwrite);
 }
 
 }  // namespace poolfs

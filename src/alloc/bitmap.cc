@@ -236,15 +236,6 @@ bool PartitionAllocator::has_surplus(uint32_t slot_margin) const {
          });
 }
 
-// A return of blocks would wait for an abandoned write. It is deferred unless their slots are
-// needed.
-HeapSet PartitionAllocator::select_returned_heaps() const {
-  HeapSet heaps = kAllHeaps;
-  heaps[Heap::kData] =
-      used_slot_count_ > kMaxUsedSlots || !txn_.get_connection().has_abandoned_writes();
-  return heaps;
-}
-
 // Returns pairs of a slot and the mask to return from it. The densest slots are kept.
 std::vector<std::pair<uint32_t, uint32_t>> PartitionAllocator::select_surplus(
     const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps) const {

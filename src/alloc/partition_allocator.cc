@@ -118,18 +118,6 @@ Result<bool> PartitionAllocator::stage_reservation() {
     // transaction writes one reservation word instead of two.
     if (units.heap == Heap::kRecord) current_slots_[Heap::kRecord] = slot;
   }
-  const auto loses_blocks = [this](uint32_t slot) {
-    const Reservation before = Reservation::decode(remove_check_code(words_[slot].value));
-    const Reservation after = Reservation::decode(values_[slot]);
-    const bool has_same_word =
-        after.heap == before.heap && after.bitmap_index == before.bitmap_index;
-    return before.heap == Heap::kData && (before.mask & ~(has_same_word ? after.mask : 0)) != 0;
-  };
-  // An abandoned write may still reach these blocks.
-  if (txn_.get_connection().has_abandoned_writes() &&
-      std::ranges::any_of(changed_slots_, loses_blocks)) {
-    TRY(txn_.get_connection().resolve_data_writes());
-  }
   staged_limit_ = slot_limit_;
   for (const uint32_t slot : changed_slots_) {
     txn_.store_private(layout_.get_reservation_word(area_, slot), words_[slot],

@@ -63,9 +63,8 @@ class PartitionAllocator {
   // Like require() with Priority::kNormal, but returns false in place of ENOSPC.
   Result<bool> try_require(Heap heap, uint32_t count);
   // Makes take_range() start in the smallest reservation slot that has `count` units, or else in
-  // the largest. The blocks of one slot are on one member of a striped pool, so a small file then
-  // needs only that member. The choice is deterministic, so a retry gets the blocks that it has
-  // already sent.
+  // the largest. A small file then has few extents. The choice is deterministic, so a retry gets
+  // the blocks that it has already sent.
   void select_best_fit(Heap heap, uint32_t count);
   // Allocates between 1 and `max_count` consecutive units, after require().
   UnitRange take_range(Heap heap, uint32_t max_count);
@@ -109,7 +108,7 @@ class PartitionAllocator {
     return !select_surplus({}, heaps).empty();
   }
   Result<void> return_surplus() {
-    return has_surplus() ? return_units(batch_sizes_, select_returned_heaps()) : Result<void>();
+    return has_surplus() ? return_units(batch_sizes_, kAllHeaps) : Result<void>();
   }
   Result<void> return_reservation(const HeapSet& heaps) { return return_units({}, heaps); }
 
@@ -118,7 +117,6 @@ class PartitionAllocator {
   uint32_t find_slot(Heap heap);
 
   bool has_surplus(uint32_t slot_margin = 0) const;
-  HeapSet select_returned_heaps() const;
   // The words of the bitmap in this partition.
   uint64_t get_bitmap_word_count(Heap heap) const {
     return layout_.get_partition_capacity(heap) / kUnitsPerBitmapWord;

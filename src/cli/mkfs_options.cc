@@ -7,7 +7,7 @@
 #include "cli/progress_line.h"
 #include "common/os/child_process.h"
 #include "common/units.h"
-#include "pool/striped/striped_layout.h"
+#include "pool/partition_set.h"
 
 namespace poolfs {
 namespace {
@@ -70,23 +70,20 @@ Result<void> check_pool_survives_logout(const std::filesystem::path& path) {
 void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
   add_size_option(command, "--size", options.size,
                   "Size of the pool file, such as 8G; a DAX device has its own");
-  add_count_option(command, "--servers", options.server_count, {1, kMaxMemberCount},
-                   "Stripe the file data over N memory servers; --size is then their total");
   const auto store_partition_count = [&options](const std::string& text) {
     options.partition_count =
         text == "auto" ? 0 : parse_count_argument("--partitions", text, {2, kMaxPartitionCount});
   };
-  CLI::Option* partitions =
-      command
-          .add_option_function<std::string>(
-              "--partitions", store_partition_count,
-              "Divide everything into N partitions; --size is their total. With `serve "
-              "--machines`, `auto` selects twice the machines, up to 64")
-          ->type_name("N");
+  command
+      .add_option_function<std::string>(
+          "--partitions", store_partition_count,
+          "Divide everything into N partitions; --size is their total. With `serve "
+          "--machines`, the default is `auto`: that of the existing pool, or else twice the "
+          "machines, up to 64")
+      ->type_name("N");
   command
       .add_flag("--random-placement", options.places_inodes_at_random,
                 "For tests: place each inode in a random partition")
-      ->needs(partitions)
       ->group("");
   CLI::Option* base =
       command

@@ -10,7 +10,7 @@ namespace {
 
 constexpr const char* kConventions =
     "POOL is a pool file, a DAX device or tcp://HOST:PORT, with one more ,HOST:PORT for each "
-    "further server of a striped pool. A SIZE has an optional unit K, M, G or "
+    "further server of a partitioned pool. A SIZE has an optional unit K, M, G or "
     "T, each a power of 1024, as in 8G, 8g or 1.5GiB. A DURATION has an optional unit ms, s, m, h, "
     "d or w, and is in seconds without one. The targets of prune require a unit. A count N is "
     "decimal, with an optional unit k or M, each a power of 1000.\n"

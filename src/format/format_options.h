@@ -11,10 +11,9 @@ struct FormatOptions {
   uint64_t max_entries = 0;  // Overlay inodes plus overlay names: a file takes two.
   uint32_t max_hosts = 0;
   std::chrono::milliseconds lease = std::chrono::seconds(120);
-  uint32_t member_count = 1;    // The memory servers over which the data heap is striped.
   bool is_zero_filled = false;  // True for a new file: formatting then skips clearing the words.
   bool has_checksums = true;
-  uint32_t partition_count = 1;  // Excludes a `member_count` above 1.
+  uint32_t partition_count = 1;
 
   // Tests shrink these, to reach overflow, reuse and exhaustion quickly.
   uint32_t workers_per_host = 0;
@@ -28,10 +27,8 @@ struct FormatOptions {
   uint64_t word_line_count = 0;
   uint64_t listing_page_count = 0;
   uint64_t data_block_count = 0;
-  // The blocks of one bitmap word, so that a write of 1 MiB reaches up to 8 members.
-  uint32_t stripe_size = 128 << 10;
-  // From this member count on, member 0 holds no file data, which would delay every operation.
-  uint32_t min_count_for_metadata_member = 5;
+  // The base image of a partitioned pool rotates over the partitions in pieces of this size.
+  uint32_t image_stripe_size = 128 << 10;
   // Makes most operations of a partitioned pool involve several partitions, and half of their
   // commits ordered.
   bool places_inodes_at_random = false;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "pool/striped/striped_layout.h"
-
 namespace poolfs {
 namespace {
 
@@ -186,8 +184,7 @@ Result<Layout> Layout::compute(const Geometry& geometry, LayoutFeatures features
 
 Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options) {
   TRY(check_range("the entry limit", options.max_entries, 0, kMaxEntries));
-  TRY(check_range("the server count", options.member_count, 1, kMaxMemberCount));
-  const LayoutFeatures features{options.member_count > 1, options.has_checksums};
+  const LayoutFeatures features{.has_checksums = options.has_checksums};
   const uint64_t overlay_size = pool_size - std::min(pool_size, options.image_size);
   const uint64_t entry_count =
       choose_count(options.max_entries,
@@ -247,10 +244,10 @@ Result<Geometry> plan_partitioned_geometry(uint64_t pool_size, const FormatOptio
   TRY(check_range("the entry limit", options.max_entries, 0, kMaxEntries));
   const uint64_t partition_size = pool_size / count / kBlockSize * kBlockSize;
   const uint64_t image_size =
-      divide_up(options.image_size, uint64_t{options.stripe_size} * count) * options.stripe_size;
+      divide_up(options.image_size, uint64_t{options.image_stripe_size} * count) *
+      options.image_stripe_size;
   const uint64_t overlay_size = partition_size - std::min(partition_size, image_size);
   FormatOptions partition_options = options;
-  partition_options.member_count = 1;
   partition_options.image_size = image_size;
   partition_options.max_entries = choose_count(
       divide_up(options.max_entries, count),
@@ -282,8 +279,8 @@ Result<Geometry> plan_partitioned_geometry(uint64_t pool_size, const FormatOptio
   geometry.bucket_count = round_up(geometry.bucket_count, kBucketsPerReclaimWord) * count;
   geometry.pool_size = pool_size;
   geometry.image_size = options.image_size;
-  partitions = {static_cast<uint16_t>(count), options.places_inodes_at_random, options.stripe_size,
-                block_count};
+  partitions = {static_cast<uint16_t>(count), options.places_inodes_at_random,
+                options.image_stripe_size, block_count};
   const auto get_features = [&] {
     return LayoutFeatures{.has_checksums = options.has_checksums, .partitions = partitions};
   };

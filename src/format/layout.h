@@ -5,7 +5,7 @@
 // `words` holds the global, host and worker words, the bitmaps, the line and page heaps, and last
 // the overlay table, so that the highest address of a transaction is a table slot if it writes one.
 // The checksums of the data blocks follow the words. In a striped pool the data heap comes last, as
-// pool/striped/striped_layout.h requires.
+// admin/striped_files.h describes.
 //
 // A partitioned pool divides every region into one equal range for each partition, so all indices
 // stay global. Its data heap comes last too, and has room in each range for blocks that do not
@@ -170,7 +170,6 @@ class Layout {
   }
   // The first byte after the last region.
   PoolOffset get_end() const { return end_; }
-  bool is_striped() const { return features_.is_striped; }
   bool has_checksums() const { return features_.has_checksums; }
   bool may_have_image_checksum_file() const { return features_.may_have_image_checksum_file; }
   bool is_word_address(PoolOffset address) const {

@@ -3,17 +3,16 @@
 #include "common/net/socket_address.h"
 #include "format/superblock.h"
 #include "pool/mapped/mapped_pool.h"
+#include "pool/partitioned/member_connection.h"
 #include "pool/partitioned/partitioned_pool.h"
 #include "pool/pool_url.h"
-#include "pool/striped/striped_member.h"
-#include "pool/striped/striped_pool.h"
 
 namespace poolfs {
 namespace {
 
 Result<std::shared_ptr<Pool>> open_partitioned_pool(const std::string& location,
                                                     std::vector<std::shared_ptr<Pool>> members) {
-  TRY(read_stripe_geometry(members));
+  TRY(check_member_labels(members));
   Pool& first_member = *members.front();
   const Layout layout =
       TRY(decode_superblock(first_member, TRY(fetch_unchecked_superblock(first_member))));
@@ -43,14 +42,12 @@ Result<std::shared_ptr<Pool>> open_remote_pool(const std::string& location, cons
     members.push_back(TRY(RemotePool::open_url(member_url, key, member_options)));
     if (!url.is_ring() || members.size() > 1) continue;
     const MemberLabel label = TRY(fetch_label(*members[0]));
-    const bool is_partitioned = label.is_valid() && label.geometry.is_partitioned();
-    TRY(url.select_members(label.geometry.member_count, is_partitioned));
-    if (is_partitioned) member_options.ring->set_partition_count(url.members.size());
+    if (label.geometry.is_striped()) return make_striped_pool_error(location);
+    TRY(url.select_members(label.is_valid() ? label.geometry.member_count : 1));
+    member_options.ring->set_partition_count(url.members.size());
   }
   if (members.size() == 1) return members[0];
-  if (TRY(fetch_label(*members[0])).geometry.is_partitioned())
-    return open_partitioned_pool(location, std::move(members));
-  return open_striped_pool(location, std::move(members));
+  return open_partitioned_pool(location, std::move(members));
 }
 
 }  // namespace poolfs

@@ -30,7 +30,7 @@ class SuperblockReader final : public PoolReader {
 };
 
 // A member's file ends with a page for its trailer.
-StripeGeometry make_partition_label(const Layout& layout) {
+MemberGeometry make_partition_label(const Layout& layout) {
   return {.pool_id = layout.get_geometry().hash_seed,
           .region = {.size = layout.get_partition_map().member_size + kMemberHeaderSize},
           .member_count = static_cast<uint16_t>(layout.get_partition_count())};
@@ -38,19 +38,12 @@ StripeGeometry make_partition_label(const Layout& layout) {
 
 Result<void> check_label(const Superblock& superblock, const Layout& layout) {
   const MemberLabel& label = superblock.label;
-  if (superblock.is_partitioned()) {
-    if (!superblock.is_striped() && label.is_valid() &&
-        label.geometry == make_partition_label(layout))
-      return {};
-    return make_error(EINVAL, "member {} of {} does not fit the {} partitions", label.member_index,
-                      label.geometry.member_count, layout.get_partition_count());
-  }
-  if (!superblock.is_striped() || (label.is_valid() && !label.geometry.is_partitioned() &&
-                                   label.geometry.region == layout.get_data_heap())) {
+  if (!superblock.is_partitioned() ||
+      (label.is_valid() && label.geometry == make_partition_label(layout))) {
     return {};
   }
-  return make_error(EINVAL, "member {} of {} with stripes of {} bytes does not fit the data heap",
-                    label.member_index, label.geometry.member_count, label.geometry.stripe_size);
+  return make_error(EINVAL, "member {} of {} does not fit the {} partitions", label.member_index,
+                    label.geometry.member_count, layout.get_partition_count());
 }
 
 Result<void> check_active_level(const Pool& pool, PoolReader& reader, const Layout& layout) {
@@ -112,16 +105,6 @@ Result<Superblock> plan_superblock(uint64_t pool_size, const FormatOptions& opti
   superblock.partitions = partitions;
   if (superblock.is_partitioned())
     superblock.label.geometry = make_partition_label(TRY(superblock.compute_layout()));
-  if (options.member_count == 1) return make_member_superblock(superblock, 0);
-  const bool has_metadata_member = options.member_count >= options.min_count_for_metadata_member;
-  superblock.features |= kStripingFeature | (has_metadata_member ? kMetadataMemberFeature : 0);
-  const Layout layout = TRY(superblock.compute_layout());
-  superblock.label.geometry = {.pool_id = hash_seed,
-                               .region = layout.get_data_heap(),
-                               .stripe_size = options.stripe_size,
-                               .member_count = static_cast<uint16_t>(options.member_count),
-                               .first_data_member = has_metadata_member};
-  TRY(check_label(superblock, layout));
   return make_member_superblock(superblock, 0);
 }
 
@@ -165,6 +148,7 @@ Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock)
                       "{}: the pool uses the unsupported feature bits {:#x}; upgrade poolfs",
                       location, unknown_features);
   }
+  if (superblock.label.geometry.is_striped()) return make_striped_pool_error(location);
   auto layout = superblock.compute_layout();
   if (const auto result = layout.and_then(std::bind_front(check_label, superblock)); !result) {
     return make_corruption_error("{}: the superblock is corrupt: {}", location,
@@ -193,7 +177,7 @@ Result<Layout> read_superblock(const Pool& pool, PoolReader& reader) {
                       "again",
                       location, kFormatVersion);
   }
-  if (layout && superblock.is_member() && pool.get_member_count() == 1) {
+  if (layout && superblock.is_partitioned() && pool.get_member_count() == 1) {
     return make_error(EINVAL,
                       "{}: is only member {} of a pool on {} servers; list them all, as in "
                       "tcp://HOST0:PORT,HOST1:PORT",

@@ -3,17 +3,17 @@
 #include <array>
 
 #include "format/layout.h"
-#include "pool/striped/striped_layout.h"
+#include "pool/member_label.h"
 
 namespace poolfs {
 
 inline constexpr uint32_t kFormatVersion = 2;
 inline constexpr std::array<char, 8> kMagic = {'p', 'o', 'o', 'l', 'f', 's', '\r', '\n'};
 
-inline constexpr uint64_t kStripingFeature = 1;
+inline constexpr uint64_t kStripingFeature = 1;  // See admin/striped_files.h.
 // Set in the file of a replica, so that no older program uses it without the other copy.
 inline constexpr uint64_t kReplicationFeature = 2;
-inline constexpr uint64_t kMetadataMemberFeature = 4;  // Member 0 holds no stripes.
+inline constexpr uint64_t kMetadataMemberFeature = 4;  // Only with kStripingFeature.
 // The pool may have records that version 1.0 would misread or leak. The first host of a later
 // version sets it in an older pool.
 inline constexpr uint64_t kExtendedRecordsFeature = 8;
@@ -59,25 +59,24 @@ struct Superblock {
   std::array<std::byte, 112> version1_fields{};
   Geometry geometry;
   uint64_t features = 0;                     // A program must implement each bit that is set.
-  MemberLabel label{};                       // Zero unless is_member().
+  MemberLabel label{};                       // Zero in a pool with one member.
   std::array<char, 168> creation_options{};  // See admin/mkfs/creation_options.h.
   PartitionGeometry partitions{};            // Zero without kPartitionFeature.
   std::array<uint64_t, 6> reserved{};        // For the parameters of features.
   // XXH3-64 of the preceding bytes, as they are once any upgrade is complete.
   uint64_t checksum = 0;
 
-  bool is_striped() const { return (features & kStripingFeature) != 0; }
   bool is_partitioned() const { return (features & kPartitionFeature) != 0; }
-  bool is_member() const { return is_striped() || is_partitioned(); }
   bool is_replicated() const { return (features & kReplicationFeature) != 0; }
   // The size of the file that starts with this superblock: the pool, or one member of it.
   uint64_t get_file_size() const {
-    return is_member() ? label.geometry.get_member_size(label.member_index) : geometry.pool_size;
+    return is_partitioned() ? label.get_file_size() : geometry.pool_size;
   }
   Result<Layout> compute_layout() const {
-    return Layout::compute(geometry, {is_striped(), (features & kChecksumFeature) != 0,
-                                      (features & kImageChecksumFileFeature) != 0,
-                                      is_partitioned() ? partitions : PartitionGeometry{}});
+    return Layout::compute(geometry,
+                           {(features & kStripingFeature) != 0, (features & kChecksumFeature) != 0,
+                            (features & kImageChecksumFileFeature) != 0,
+                            is_partitioned() ? partitions : PartitionGeometry{}});
   }
   bool needs_upgrade() const {
     return format_version < kFormatVersion || upgrade_state != UpgradeState::kComplete;
@@ -101,8 +100,8 @@ Superblock make_member_superblock(Superblock superblock, uint32_t member_index);
 
 // Refuses a foreign or newer pool, and checks nothing else.
 Result<Superblock> read_unchecked_superblock(const Pool& pool, PoolReader& reader);
-// Refuses a corrupt or truncated pool, and unknown features. Ignores `upgrade_state`.
-// `pool` may be one member of a striped or partitioned pool.
+// Refuses a corrupt, truncated or striped pool, and unknown features. Ignores `upgrade_state`.
+// `pool` may be one member of a partitioned pool.
 Result<Layout> decode_superblock(const Pool& pool, const Superblock& superblock);
 // Both of the above. Also refuses a pool that needs an upgrade, and a single member. Each error
 // names its cause.

@@ -6,7 +6,7 @@
 namespace poolfs {
 
 // Does not wait for abandoned writes: resolving one needs every member that it was sent to, so the
-// outage of a data member would expire this host. Only calls must be ordered after such a write,
+// outage of another member would expire this host. Only calls must be ordered after such a write,
 // and a heartbeat changes no file.
 Result<void> HeartbeatSender::send_heartbeat(HazardTable& hazards, TimeExchange time_exchange,
                                              const std::optional<TrafficSummary>& summary) {

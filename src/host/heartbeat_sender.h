@@ -14,8 +14,8 @@ enum class TimeExchange : uint8_t {
   kAtTick,  // A host that lags then waits for the next tick of another.
 };
 
-// Advances one host's heartbeat and exchanges the pool time, in one batch. It accesses only member
-// 0 of a striped pool, or the host's home partition, so another server's outage expires no host.
+// Advances one host's heartbeat and exchanges the pool time, in one batch. It accesses only the
+// host's home partition, so another server's outage expires no host.
 class HeartbeatSender {
  public:
   HeartbeatSender(Host& host, PoolClock& clock)

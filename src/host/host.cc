@@ -99,7 +99,7 @@ Host::Host(const ReconnectingConnection& connection, HostIndex index, uint64_t i
     : index_(index),
       liveness_lock_(std::move(liveness_lock)),
       pool_context_(connection.get_pool_context(), index, incarnation),
-      monitor_connection_(pool_context_, /*is_metadata_only=*/true),
+      monitor_connection_(pool_context_),
       workers_(pool_context_, index) {}
 
 Result<std::unique_ptr<Host>> Host::claim(ReconnectingConnection& connection, HostIndex index,

@@ -75,9 +75,8 @@ void add_content(Snapshot& snapshot, const Layout& layout, PartitionIndex partit
       snapshot.add_dependent_bytes(inode_record, extent, base, max_block_count * size_per_block,
                                    inode_slot);
     };
-    // These reads run on member 0, which has all checksums, but not the stripes of other members.
-    const size_t size = layout.is_striped() ? kMaxAtomicWriteSize : kExtentPrefixSizes[index];
-    if (!layout.is_striped()) add_read(first_block, kBlockSize, size / kBlockSize);
+    const size_t size = kExtentPrefixSizes[index];
+    add_read(first_block, kBlockSize, size / kBlockSize);
     if (!layout.has_checksums()) continue;
     add_read(layout.get_block_checksum(first_unit), kBlockChecksumSize, size / kBlockSize);
   }

@@ -1,4 +1,4 @@
-// What a striped and a partitioned pool have in common.
+// The calls that a pool of several members forwards to each of them.
 #pragma once
 
 #include <algorithm>

@@ -10,10 +10,7 @@
 //    can_write(). Reads, loads, comparisons and scans still run.
 // 5. A backend never executes an operation twice.
 // 6. A backend may skip any dependent operation, so a caller uses them only to save round trips.
-// 7. The `desired` word of a kCompare may hold a result of get_version(), after which the word was
-//    seen with its expected value. A batch of only reads and such comparisons may then take effect
-//    at that earlier instant, if the backend can prove that no byte was reused since.
-// 8. In a partitioned pool, 1 and 4 hold for the operations of each partition separately. Those of
+// 7. In a partitioned pool, 1 and 4 hold for the operations of each partition separately. Those of
 //    different partitions run in no order. A fence belongs to the operation before it, and a
 //    dependent operation is skipped unless its offset is in the partition of its source.
 #pragma once
@@ -221,9 +218,6 @@ class PoolConnection {
   // Returns the mapping, through which a load needs no batch, or null if there is none.
   virtual const PoolMemory* get_memory() const { return nullptr; }
 
-  // Identifies a state of the pool that precedes every later batch. Zero if there is no such proof.
-  virtual Word get_version() const { return {}; }
-
   // Returns the index of the first kCompare or required kCas that failed, or batch.size().
   // Errors:
   // - ECONNRESET: the connection is broken. Any prefix of the batch may have run or may still run,
@@ -257,14 +251,6 @@ class PoolConnection {
   // Declares that every later write to one of `partitions` depends on the results that this
   // connection has received from the others.
   virtual void add_dependency(PartitionSet /*partitions*/) {}
-
-  // True if `batch` accesses the striped region of a striped pool.
-  virtual bool needs_data_members(std::span<const PoolOperation> /*batch*/) const { return false; }
-  // Like reconnect(), but only for the other batches. Earlier writes to the striped region may
-  // still run.
-  virtual Result<void> reconnect_metadata(const std::stop_token& stop_token) {
-    return reconnect(stop_token);
-  }
 };
 
 // Thread-safe.
@@ -277,7 +263,7 @@ class Pool {
   virtual uint64_t get_size() const = 0;
   // True if a batch costs a round trip, and if its operations can outlive the process that sent it.
   virtual bool is_remote() const = 0;
-  // More than 1 only for a pool that is striped over several memory servers.
+  // More than 1 only for a partitioned pool.
   virtual uint32_t get_member_count() const { return 1; }
   // For a pool behind one memory server: its current run, and the latest batch whose result any
   // connection has received.
@@ -290,13 +276,10 @@ class Pool {
   // Never waits. A remote connection starts broken, so that its first use calls reconnect(), which
   // registers `incarnation` with the server. Incarnation 0 belongs to no host.
   virtual std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) = 0;
-  // The same for a user that accesses no file data. It needs only member 0 of a striped pool.
-  virtual std::unique_ptr<PoolConnection> create_metadata_connection(uint64_t incarnation) {
-    return create_connection(incarnation);
-  }
-  // Sends a batch to each member other than 0, so that an idle process learns of their new runs and
-  // replicas, and renews the high-water marks. Fails like reconnect(). Not for concurrent calls.
-  virtual Result<void> poll_data_members(const std::stop_token& /*stop_token*/) { return {}; }
+  // Sends a batch to the next member of a partitioned pool, so that an idle process learns of its
+  // new run and replicas, and renews a high-water mark. Fails like reconnect(). Not for concurrent
+  // calls.
+  virtual Result<void> poll_next_member(const std::stop_token& /*stop_token*/) { return {}; }
 
   // Breaks every connection that `incarnation` has registered, and returns when none of their
   // operations can still run. Only for a remote pool. Fails instead of waiting for a server that is

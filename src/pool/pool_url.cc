@@ -34,16 +34,14 @@ Result<PoolUrl> parse_members(const std::string& location) {
   }
   if (!url.is_ring()) return url;
   if (url.members.size() > 1) return make_error(EINVAL, "a member has at most 2 replicas");
-  url.members = TRY(expand_ring(url.machines));
+  url.members = TRY(expand_ring(url.machines, url.machines.size()));
   return url;
 }
 
 }  // namespace
 
-Result<void> PoolUrl::select_members(size_t member_count, bool is_partitioned) {
-  if (!is_ring()) return {};
-  if (is_partitioned) members = TRY(expand_ring(machines, member_count));
-  members.resize(std::clamp<size_t>(member_count, 1, members.size()));
+Result<void> PoolUrl::select_members(size_t member_count) {
+  if (is_ring()) members = TRY(expand_ring(machines, std::max<size_t>(member_count, 1)));
   return {};
 }
 

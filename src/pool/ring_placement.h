@@ -14,19 +14,9 @@ struct ReplicaLocation {
 };
 using MemberPlacement = std::array<ReplicaLocation, 2>;
 
-// True if the first and the last machine have the replicas of member 0, and no others. Metadata
-// then shares no link with file data. Each further machine has several members, whose backups are
-// on different machines, so that its logs and its catch-up use several links.
-constexpr bool has_metadata_machines(size_t machine_count) { return machine_count >= 6; }
-
-// Returns the members of a new pool. An existing pool may have fewer. Machine K has member K in its
-// file 0, unless it is the second metadata machine.
-//
-// With a `partition_count`, returns the members of a partitioned pool. Each machine then has an
-// equal share of the primaries and of the backups, and the backups of its primaries are on
-// different machines. Member 0 has the same placement in both kinds of pool, so a host can ask it
-// for the kind.
-std::vector<MemberPlacement> compute_ring_placement(size_t machine_count,
-                                                    size_t partition_count = 0);
+// Returns one element for each partition. Each machine has an equal share of the primaries and of
+// the backups, and the backups of its primaries are on different machines. The placement of a
+// member does not depend on `partition_count`, so a host can ask the first members for that count.
+std::vector<MemberPlacement> compute_ring_placement(size_t machine_count, size_t partition_count);
 
 }  // namespace poolfs

@@ -258,15 +258,7 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   // Invariant 5: these comparisons could only repeat the previous validation.
   const bool skips_validation =
       kind == ReadBatch::kSnapshot && is_validated_ && partitions.size() > 1 && !stores_hazard;
-  if (skips_validation) {
-    batch_.resize(first_comparison);
-  } else if (kind == ReadBatch::kGuardedReads && is_validated_) {
-    for (PoolOperation& comparison : std::span(batch_).subspan(first_comparison)) {
-      comparison.desired = validation_version_;
-    }
-  } else if (metadata_cache_ != nullptr) {
-    validation_version_ = connection_.get_version();
-  }
+  if (skips_validation) batch_.resize(first_comparison);
   if (!global_refreshes_.empty())
     insert_global_loads(batch_.size(), get_layout().find_partitions(batch_));
   snapshot_.clear_results();
@@ -319,7 +311,7 @@ Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
       return validate();
     }
     append_prefetches();
-    return finish_read_batch(ReadBatch::kGuardedReads);
+    return finish_read_batch();
   }
   batch_.assign(reads.begin(), reads.end());
   if (!find_access(guard)->is_compared) return finish_read_batch();

@@ -347,7 +347,7 @@ class Transaction {
   bool needs_hazard_store() const {
     return staged_hazard_ != Hazard{} && staged_hazard_ != stored_hazard_;
   }
-  enum class ReadBatch { kLoads, kSnapshot, kGuardedReads };
+  enum class ReadBatch { kLoads, kSnapshot };
   Result<void> finish_read_batch(ReadBatch kind = ReadBatch::kLoads);
   Result<void> resolve_commit(std::optional<CommitProgress> progress);
   void abandon_commit();
@@ -376,7 +376,6 @@ class Transaction {
   bool is_fetch_unordered_ = false;
   // load_unvalidated() or sample() has a value that may be newer than the read set's validation.
   bool has_later_value_ = false;
-  Word validation_version_;  // Precedes the batch that last set `is_validated_`.
   std::array<uint8_t, 1 << kAccessHashBits> access_hashes_{};
   std::vector<Access> accesses_;
   std::vector<DescriptorEntry> entries_;

@@ -25,7 +25,6 @@ class PartitionedClusterTest : public MountTest {
   const TestCluster& start_partitions(int host_count = 2) {
     return start_cluster({.host_count = host_count,
                           .server_count = kPartitionCount,
-                          .is_partitioned = true,
                           .extra_arguments = {"--random-placement"}});
   }
   static nlohmann::json read_status(const TestCluster& cluster) {
@@ -85,7 +84,7 @@ TEST_P(PartitionedClusterTest, StatusShowsEachPartitionAndFenceRevokesOnAll) {
 TEST_P(PartitionedClusterTest, ExportAndImportConvertBothWays) {
   const TestCluster& cluster = start_partitions(1);
   const TestCluster mapped({"mmap"}, {.host_count = 1});
-  const TestCluster other(GetParam(), {.host_count = 1, .server_count = 2, .is_partitioned = true});
+  const TestCluster other(GetParam(), {.host_count = 1, .server_count = 2});
   run_shell_checked(R"(
     cd "$2"
     "$1" cache create cache --independent
@@ -103,8 +102,7 @@ TEST_P(PartitionedClusterTest, ExportAndImportConvertBothWays) {
 }
 
 TEST_P(PartitionedClusterTest, CacheCreateAndStatusWarnOfATreeThatNeedsOneServer) {
-  const TestCluster cluster(GetParam(),
-                            {.host_count = 1, .server_count = 2, .is_partitioned = true});
+  const TestCluster cluster(GetParam(), {.host_count = 1, .server_count = 2});
   const std::filesystem::path mount = cluster.get_mount(0);
   const std::string pool = cluster.get_pool_location();
   EXPECT_EQ(run_poolfs({"cache", "create", mount / "team/new/cache"}).standard_error, "");
@@ -122,7 +120,7 @@ TEST_P(PartitionedClusterTest, CacheCreateAndStatusWarnOfATreeThatNeedsOneServer
   EXPECT_THAT(run_poolfs_checked({"status", pool}), has_warning);
 
   // An import creates each tree's root before its entries.
-  const TestCluster other(GetParam(), {.host_count = 1, .server_count = 2, .is_partitioned = true});
+  const TestCluster other(GetParam(), {.host_count = 1, .server_count = 2});
   run_shell_checked(R"("$1" export "$2" | "$1" import "$3")",
                     {get_poolfs_binary(), pool, other.get_pool_location()});
   EXPECT_THAT(run_poolfs_checked({"status", other.get_pool_location()}),
@@ -137,7 +135,6 @@ TEST(PartitionedMkfsTest, CreatesEveryFileOrNone) {
   const auto expect_mkfs_refusal = [&](const char* option, const char* cause) {
     expect_refusal({"mkfs", path, "--size=32M", option, "--partitions=3"}, cause);
   };
-  expect_mkfs_refusal("--servers=2", "both --servers and --partitions");
   expect_mkfs_refusal("--max-hosts=2048", "each of 3 partitions");
   expect_refusal({"mkfs", path, "--size=32M", "--partitions=auto"}, "serve --machines");
   expect_refusal({"mkfs", path, "--size=32M", "--partitions=65"}, "64");
@@ -153,7 +150,6 @@ TEST(PartitionedMkfsTest, CreatesEveryFileOrNone) {
   EXPECT_GT(total_size, 31 << 20);
   for (const char* command : {"status", "fsck", "export"})
     expect_refusal({command, path + "1"}, "is only member 1 of a pool on 3 servers");
-  expect_refusal({"mkfs", path + "3", "--member=1", "--of", path}, "the pool is partitioned");
 }
 
 }  // namespace

@@ -145,7 +145,6 @@ std::jthread repeat_in_thread(std::function<void()> action) {
 struct PoolKind {
   const char* name;
   int server_count = 0;
-  bool is_partitioned = false;
   int replica_count = 1;
 
   friend void PrintTo(const PoolKind& kind, std::ostream* stream) { *stream << kind.name; }
@@ -157,7 +156,6 @@ TEST_P(TopTest, ShowsServersHostsAndTrees) {
   const PoolKind& kind = GetParam();
   const TestCluster cluster({.pool = kind.server_count == 0 ? "mmap" : "tcp"},
                             {.server_count = std::max(kind.server_count, 1),
-                             .is_partitioned = kind.is_partitioned,
                              .replica_count = kind.replica_count,
                              .should_check_pool = kind.replica_count == 1});
   for (const char* name : {"idle", "busy"})
@@ -184,9 +182,8 @@ TEST_P(TopTest, ShowsServersHostsAndTrees) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, TopTest,
-                         testing::Values(PoolKind{"Mapped"}, PoolKind{"Striped", 3},
-                                         PoolKind{"Replicated", 3, false, 2},
-                                         PoolKind{"Partitioned", 3, true}),
+                         testing::Values(PoolKind{"Mapped"}, PoolKind{"Replicated", 3, 2},
+                                         PoolKind{"Partitioned", 3}),
                          testing::PrintToStringParamName());
 
 TEST(TopCommandTest, PrintsWholeCharactersAndEscapesControlCharacters) {
@@ -299,7 +296,6 @@ TEST(TopCommandTest, FullPartitionHasAWarningAndAMetric) {
   const TestCluster cluster({.pool = "tcp"},
                             {.host_count = 1,
                              .server_count = 4,
-                             .is_partitioned = true,
                              .extra_arguments = {"--mount-option=--metrics-listen=127.0.0.1:0"}});
   // The reserved blocks of one file cannot leave its partition.
   run_shell_checked(

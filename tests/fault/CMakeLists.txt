@@ -62,16 +62,16 @@ add_fault_scenario(random-faults mmap_cache-tree_grpc ${small_cluster} --seconds
 add_fault_scenario(server-faults tcp_cache-tree_grpc_replicas=2 --servers 2 ${small_cluster} --seconds 8)
 add_fault_scenario(outage tcp_cache-tree_grpc --servers 2 ${small_cluster} --seconds 1)
 
-add_fault_scenario(server-faults tcp_partitioned_random-placement --servers 3 ${small_cluster} --seconds 4)
-add_fault_scenario(server-faults tcp_partitioned_cache-tree_replicas=2 --servers 2 ${small_cluster}
+add_fault_scenario(server-faults tcp_random-placement --servers 3 ${small_cluster} --seconds 4)
+add_fault_scenario(server-faults tcp_cache-tree_replicas=2 --servers 2 ${small_cluster}
                    --seconds 4)
-add_fault_scenario(random-faults tcp_partitioned_cache-tree --servers 4 ${small_cluster} --seconds 8)
-add_fault_scenario(one-name tcp_partitioned_random-placement --servers 3 ${small_cluster} --seconds 2)
+add_fault_scenario(random-faults tcp_servers=4_cache-tree ${small_cluster} --seconds 8)
+add_fault_scenario(one-name tcp_random-placement --servers 3 ${small_cluster} --seconds 2)
 foreach(scenario exhaust-table exhaust-records exhaust-words exhaust-listings exhaust-data)
-  add_fault_scenario(${scenario} tcp_partitioned --servers 3 ${small_cluster} --seconds 2)
+  add_fault_scenario(${scenario} tcp_servers=3 ${small_cluster} --seconds 2)
 endforeach()
-add_fault_scenario(exhaust-table tcp_partitioned_cache-tree --servers 3 ${small_cluster} --seconds 2)
-add_fault_scenario(full-pool-faults tcp_partitioned --servers 3 ${small_cluster} --seconds 15)
+add_fault_scenario(exhaust-table tcp_servers=3_cache-tree ${small_cluster} --seconds 2)
+add_fault_scenario(full-pool-faults tcp_servers=3 ${small_cluster} --seconds 15)
 
 foreach(schedule host-network server-network replica-network partition-network
                  replica-replacement)

@@ -162,7 +162,7 @@ def wait_for_pool(network, url):
     )
 
 
-def start_striped_pool(network, servers, lease_seconds):
+def start_partitioned_pool(network, servers, lease_seconds):
     first_path = network.get_pool_path(servers[0])
     harness.run_checked(
         network.binary,
@@ -170,12 +170,11 @@ def start_striped_pool(network, servers, lease_seconds):
         first_path,
         "--size=256M",
         "--max-hosts=8",
-        f"--servers={len(servers)}",
+        f"--partitions={len(servers)}",
         f"--lease={lease_seconds}s",
     )
     for index, server in enumerate(servers[1:], 1):
-        path = network.get_pool_path(server)
-        harness.run_checked(network.binary, "mkfs", path, f"--member={index}", "--of", first_path)
+        os.rename(f"{first_path}{index}", network.get_pool_path(server))
     for server in servers:
         network.start_single_server(server)
     url = "tcp://" + ",".join(map(network.get_endpoint, servers))
@@ -185,7 +184,7 @@ def start_striped_pool(network, servers, lease_seconds):
 
 def inject_host_faults(network):
     lease_seconds = 2
-    url = start_striped_pool(network, ["a", "b"], lease_seconds)
+    url = start_partitioned_pool(network, ["a", "b"], lease_seconds)
     experiment = Experiment(network, url, lease_seconds)
     survivors, victims = HOSTS[:2], HOSTS[2:]
 
@@ -214,7 +213,7 @@ def inject_host_faults(network):
 
 def inject_server_faults(network):
     servers = ["a", "b"]
-    experiment = Experiment(network, start_striped_pool(network, servers, 120), 120, 6)
+    experiment = Experiment(network, start_partitioned_pool(network, servers, 120), 120, 6)
     experiment.lose_packets(servers)
     for server, direction, seconds in (
         ("a", "sent", 2),
@@ -271,13 +270,14 @@ def inject_replica_faults(network, *options):
 def replace_replicas(network):
     """P6: every machine is destroyed, and an empty one with a new address replaces it."""
     machines = [f"old{index}" for index in range(6)]
-    experiment = Experiment(network, network.start_ring(machines, size="512M"))
+    options = ("--partitions=auto",)
+    experiment = Experiment(network, network.start_ring(machines, *options, size="512M"))
     for index, machine in enumerate(machines):
         with experiment.drop_packets([machine]):
             network.stop_server(machine, signal.SIGKILL)
             experiment.wait_for_hosts(HOSTS)
             machines[index] = f"new{index}"
-            network.start_ring_server(machines[index], machines, size="512M")
+            network.start_ring_server(machines[index], machines, *options, size="512M")
             experiment.url = network.get_ring_url(machines)
             wait_for_ring(experiment)
         for path in Path(network.directory, machine).glob("pool*"):
@@ -288,7 +288,7 @@ def replace_replicas(network):
 SCHEDULES = {
     "host-network": inject_host_faults,
     "server-network": inject_server_faults,
-    "replica-network": inject_replica_faults,
+    "replica-network": lambda network: inject_replica_faults(network, "--partitions=auto"),
     "partition-network": lambda network: inject_replica_faults(network, "--partitions=3"),
     "replica-replacement": replace_replicas,
 }

@@ -108,8 +108,8 @@ void define_run(CLI::App& program, Arguments& arguments) {
   run.add_option("--hosts", options.host_count)->check(CLI::Range(6, 256));
   run.add_option("--replicas", options.replica_count, "Copies of each member")
       ->check(CLI::Range(1, 2));
-  run.add_option("--servers", options.server_count, "Stripe the pool")->check(CLI::Range(1, 64));
-  run.add_flag("--partitioned", options.is_partitioned, "Give each server a partition instead");
+  run.add_option("--servers", options.server_count, "Partitions of the pool")
+      ->check(CLI::Range(1, 64));
   run.add_flag("--random-placement", options.places_inodes_at_random, "Of inodes in partitions");
   run.add_option("--load", options.load, "Multiple of the peak load")->check(CLI::PositiveNumber);
   run.add_option("--seconds", arguments.seconds)->check(CLI::PositiveNumber);

@@ -131,16 +131,6 @@ TEST_F(FormatVersion2Test, FirstHostRefusesToJoinBesideAnOlderServer) {
   EXPECT_EQ(join_pool().exit_status, 0);
 }
 
-// Its member 0 has stripes, unlike that of a new pool with five members.
-TEST_F(FormatVersion2Test, StripedPoolOpensAfterItsKilledHostIsFenced) {
-  extract_fixture("version2.striped");
-  const std::string url = serve_members(5);
-  ASSERT_THAT(run_poolfs({"mount", url, mount_point_}).standard_error,
-              HasSubstr("host 0 runs an older version"));
-  run_poolfs_checked({"fence", url, "0"});
-  expect_intact_pool(url, "version2.striped");
-}
-
 // From `write-mounted-fixture POOLFS version2.partitioned --partitions 3 --max-hosts 3` of 1.3.0.
 TEST_F(FormatVersion2Test, PartitionedPoolOpensAfterItsKilledHostIsFenced) {
   extract_fixture("version2.partitioned");

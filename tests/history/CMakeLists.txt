@@ -3,7 +3,7 @@
 math(EXPR cost "${serial_test_cost} - 1")
 set(mapped_arguments mapped)
 set(replicated_arguments replicated)
-set(partitioned_arguments replicated "--mkfs=--partitions=auto --random-placement")
+set(partitioned_arguments replicated "--mkfs=--random-placement")
 foreach(name IN ITEMS mapped replicated partitioned)
   poolfs_add_script_test(history/${name}
                          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:poolfs_cli>

@@ -500,13 +500,7 @@ try:
         run_command(POOLFS, "mkfs", f"{WORK}/pool", "--partitions", server_count, *mkfs_options)
         os.rename(f"{WORK}/pool", f"{WORK}/pool0")
     elif options.pool != "replicated":
-        run_command(
-            POOLFS, "mkfs", f"{WORK}/pool0", "--servers", max(server_count, 1), *mkfs_options
-        )
-        for index in range(1, server_count):
-            run_command(
-                POOLFS, "mkfs", f"{WORK}/pool{index}", "--member", index, "--of", f"{WORK}/pool0"
-            )
+        run_command(POOLFS, "mkfs", f"{WORK}/pool0", *mkfs_options)
     for index in range(server_count):
         start_server(index)
     wait_for_servers()

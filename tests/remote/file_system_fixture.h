@@ -1,9 +1,8 @@
 #pragma once
 
-#include <sstream>
 #include <thread>
 
-#include "pool/striped/striped_pool.h"
+#include "format/open_pool.h"
 #include "poolfs/admin.h"
 #include "poolfs/make_pool.h"
 #include "remote/server_fixture.h"
@@ -33,15 +32,10 @@ class FileSystemFixture : public ServerFixture {
         REQUIRE(FileSystem::join(REQUIRE(open_pool(url)), {.has_maintenance_thread = false})));
   }
 
-  // `location` may list the members of a striped pool.
+  // `location` may list the members of a partitioned pool.
   static TestHost join_host(const std::string& location, const RemotePoolOptions& options) {
-    std::vector<std::shared_ptr<Pool>> members;
-    std::istringstream urls(location);
-    for (std::string url; std::getline(urls, url, ',');) {
-      members.push_back(REQUIRE(RemotePool::open_url(url, options)));
-    }
     const auto pool =
-        members.size() == 1 ? members[0] : REQUIRE(open_striped_pool(location, members));
+        REQUIRE(open_remote_pool(location, REQUIRE(load_token_key(options.token_file)), options));
     return TestHost(REQUIRE(FileSystem::join(pool, {.has_maintenance_thread = false})));
   }
 

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "pair_fixture.h"
+#include "pool/member_label.h"
 #include "pool/ring_placement.h"
-#include "pool/striped/striped_layout.h"
 
 namespace poolfs::test {
 namespace {
@@ -139,29 +139,13 @@ TEST(ReplicatedClusterTest, StartFailsIfAReplicaExitsBeforeItHasCaughtUp) {
                  "has a size of 12 bytes");
 }
 
-TEST(PoolUrlTest, SixMachinesHaveAMetadataPairAndAMemberOnEveryOtherLink) {
+TEST(PoolUrlTest, SixMachinesHaveTheirBackupsOnThePrecedingMachine) {
   std::vector<std::string> members;
   std::ranges::transform(REQUIRE(parse_pool_url("tcp://a:1+b:1+c:1+d:1+e:1+f:1")).members,
                          std::back_inserter(members),
                          [](const auto& member) { return member[0] + "+" + member[1]; });
-  EXPECT_THAT(members, ElementsAre("a:1+f:2", "b:1+c:2", "c:1+d:2", "d:1+e:2", "e:1+b:2", "b:3+d:4",
-                                   "c:3+e:4", "d:3+b:4", "e:3+c:4", "b:5+e:6", "c:5+b:6", "d:5+c:6",
-                                   "e:5+d:6"));
-}
-
-TEST(RingPlacementTest, EverySizeHasDistinctFilesAndTwoMachinesForEachMember) {
-  for (size_t count = kMinRingSize; count <= kMaxMemberCount; ++count) {
-    const std::vector<MemberPlacement> members = compute_ring_placement(count);
-    EXPECT_LE(members.size(), kMaxMemberCount);
-    std::set<std::pair<size_t, uint32_t>> files;
-    for (const MemberPlacement& member : members) {
-      EXPECT_NE(member[0].machine_index, member[1].machine_index) << count;
-      for (const auto& [machine_index, file_index] : member) {
-        EXPECT_LT(machine_index, count);
-        EXPECT_TRUE(files.emplace(machine_index, file_index).second) << count;
-      }
-    }
-  }
+  EXPECT_THAT(members,
+              ElementsAre("a:1+f:2", "b:1+a:2", "c:1+b:2", "d:1+c:2", "e:1+d:2", "f:1+e:2"));
 }
 
 TEST(RingPlacementTest, PartitionsAreSpreadEvenlyAlsoAfterAFailover) {
@@ -170,7 +154,7 @@ TEST(RingPlacementTest, PartitionsAreSpreadEvenlyAlsoAfterAFailover) {
       SCOPED_TRACE(fmt::format("{} machines, {} partitions", count, partition_count));
       const std::vector<MemberPlacement> members = compute_ring_placement(count, partition_count);
       ASSERT_EQ(members.size(), partition_count);
-      EXPECT_EQ(members[0][1].machine_index, compute_ring_placement(count)[0][1].machine_index);
+      EXPECT_EQ(members[0][1].machine_index, compute_ring_placement(count, 1)[0][1].machine_index);
       std::set<std::pair<size_t, uint32_t>> files;
       std::map<std::pair<size_t, size_t>, size_t> pair_counts;
       std::array replica_counts = {std::vector<size_t>(count), std::vector<size_t>(count)};

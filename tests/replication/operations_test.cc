@@ -2,9 +2,8 @@
 #include <random>
 
 #include "pair_fixture.h"
+#include "pool/partitioned/member_connection.h"
 #include "pool/protocol/batch_codec.h"
-#include "pool/striped/striped_member.h"
-#include "pool/striped/striped_step.h"
 
 namespace poolfs::test {
 namespace {
@@ -77,28 +76,15 @@ TEST_F(ReplicatedOperationTest, ReadOfAnUnacknowledgedWriteNeedsTheBackup) {
   }
 }
 
-TEST_F(ReplicatedOperationTest, ReadOfAStripeWaitsOnlyForWritesOfThatStripe) {
-  constexpr uint32_t kStripeSize = 8 << 20;
-  const StripeGeometry geometry{.region = {kOffset, 2 * uint64_t{kStripeSize}},
-                                .stripe_size = kStripeSize,
-                                .member_count = 2,
-                                .first_data_member = 1};
-  const Word version{.value = 1};
-  const auto get_step_result_type = [&](const std::vector<Operation>& batch) {
-    StripedStep step(geometry);
-    BatchCursor cursor{.failed_index = batch.size()};
-    step.assign_operations(batch, cursor, version);
-    EXPECT_NE(step.is_prevalidated(), step.has_write(1));
-    return get_result_type(step.get_batch(1));
-  };
+TEST_F(ReplicatedOperationTest, ReadWaitsOnlyForWritesOfItsRange) {
+  constexpr uint32_t kDistance = 8 << 20;
   ByteBuffer bytes(100);
-  Operation comparison = Operation::make_compare({}, {});
-  comparison.desired = version;
   set_peer_partition(true);
-  get_step_result_type({Operation::make_write(kOffset + kStripeSize, bytes)});
-  EXPECT_EQ(get_step_result_type({Operation::make_read(kOffset, bytes), comparison}),
+  get_result_type(std::array{Operation::make_raise(get_high_water_mark_address(0), {.value = 1}),
+                             Operation::make_write(kOffset + kDistance, bytes)});
+  EXPECT_EQ(get_result_type(std::array{Operation::make_read(kOffset, bytes)}),
             FrameType::kCleanResult);
-  EXPECT_EQ(get_step_result_type({Operation::make_read(kOffset + kStripeSize, bytes), comparison}),
+  EXPECT_EQ(get_result_type(std::array{Operation::make_read(kOffset + kDistance, bytes)}),
             FrameType::kLoggedResult);
   Word word;
   EXPECT_EQ(

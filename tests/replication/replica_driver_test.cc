@@ -2,7 +2,7 @@
 #include "server/replica_driver.h"
 
 #include "common/bits.h"
-#include "pool/striped/striped_member.h"
+#include "pool/partitioned/member_connection.h"
 #include "replication_fixture.h"
 
 namespace poolfs::test {

@@ -10,7 +10,6 @@ constexpr uint64_t kNameCount = 32;
 
 std::string get_name(uint64_t index) { return fmt::format("file{}", index % kNameCount); }
 
-// Some files span several stripes.
 std::string make_content(uint64_t index) {
   std::string content;
   while (content.size() < (index % 4 == 0 ? 400'000 : 100)) content += fmt::format("{},", index);

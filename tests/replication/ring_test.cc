@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/mkfs/served_pool.h"
+#include "admin/pool_member.h"
 #include "format/superblock.h"
 #include "pool/ring_placement.h"
 #include "poolfs/admin.h"
@@ -40,6 +41,7 @@ class RingTest : public testing::Test {
     std::ranges::transform(ring_, std::back_inserter(addresses), &Machine::address);
     return addresses;
   }
+  size_t get_partition_count() const { return 2 * ring_.size(); }
   std::string get_url() const { return format_member_url(get_addresses()); }
 
   std::vector<std::string> get_arguments(const Machine& machine) const {
@@ -48,12 +50,13 @@ class RingTest : public testing::Test {
         machine.path,
         fmt::format("--machines={}", fmt::join(get_addresses(), ",")),
         "--this-machine=" + machine.address,
-        fmt::format("--size={}M", is_partitioned_ ? 32 * ring_.size() : 48),
+        fmt::format("--size={}M", has_random_placement_ ? 32 * ring_.size() : 48),
         "--threads=2",
         "--failover-timeout=1h"};
-    if (is_partitioned_)
+    if (has_random_placement_)
       arguments.insert(arguments.end(),
                        {"--partitions=auto", "--random-placement", "--max-hosts=4"});
+    std::ranges::copy(further_arguments_, std::back_inserter(arguments));
     return arguments;
   }
   void start_machine(Machine& machine) const {
@@ -64,7 +67,6 @@ class RingTest : public testing::Test {
     add_machines(machine_count);
     for (Machine* machine : ring_) start_machine(*machine);
     wait_for_redundancy(get_url());
-    if (!is_partitioned_) return;
     ASSERT_TRUE(
         wait_until([&] { return open_pool(get_url()).and_then(read_pool_status).has_value(); }));
   }
@@ -80,7 +82,7 @@ class RingTest : public testing::Test {
     ring_[index] = &machines_.emplace_back();
     start_machine(*ring_[index]);
     for (const MemberPlacement& member :
-         compute_ring_placement(ring_.size(), is_partitioned_ ? 2 * ring_.size() : 0)) {
+         compute_ring_placement(ring_.size(), get_partition_count())) {
       for (const auto& [machine_index, file_index] : member) {
         if (machine_index != index) continue;
         ring_[index]->server.wait_for_message(
@@ -92,19 +94,23 @@ class RingTest : public testing::Test {
   }
 
   ReplicaStatus fetch_first_replica(size_t member_index) const {
-    return fetch_member(get_url(), member_index).replicas[0].status.value_or(ReplicaStatus());
+    const auto members = REQUIRE(expand_ring(get_addresses(), get_partition_count()));
+    return fetch_member(format_member_url(members.at(member_index)))
+        .replicas[0]
+        .status.value_or(ReplicaStatus());
   }
 
-  bool is_partitioned_ = false;
+  bool has_random_placement_ = false;
+  std::vector<std::string> further_arguments_;
   HostLog host_log_;
   std::list<Machine> machines_;
   std::vector<Machine*> ring_;
 };
 
-// The parameter selects a partitioned pool.
+// The parameter selects --random-placement.
 class RingKindTest : public RingTest, public testing::WithParamInterface<bool> {
  protected:
-  RingKindTest() { is_partitioned_ = GetParam(); }
+  RingKindTest() { has_random_placement_ = GetParam(); }
 };
 
 INSTANTIATE_TEST_SUITE_P(, RingKindTest, testing::Bool(), testing::PrintToStringParamName());
@@ -121,7 +127,7 @@ TEST_P(RingSizeTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
     wait_for_redundancy(get_url());
   }
   expect_files(get_url(), workload.finish_workload());
-  for (size_t index = 0; index < compute_ring_placement(ring_.size()).size(); ++index) {
+  for (size_t index = 0; index < get_partition_count(); ++index) {
     EXPECT_TRUE(wait_until([&] { return fetch_first_replica(index).is_serving(); })) << index;
   }
 }
@@ -145,7 +151,8 @@ TEST_F(RingTest, HostReportsRoundTripsOnlyOfTheCurrentServers) {
   const TestHost host = join_pool(get_url());
   const auto has_current_servers = [&] {
     std::set<std::string> expected_addresses;
-    for (const MemberAddresses& member : REQUIRE(expand_ring(get_addresses())))
+    for (const MemberAddresses& member :
+         REQUIRE(expand_ring(get_addresses(), get_partition_count())))
       expected_addresses.insert(member.begin(), member.end());
     std::set<std::string> addresses;
     for (const ServerStatus& status : host->get_server_statuses()) {
@@ -174,49 +181,36 @@ TEST_F(RingTest, IdleHostHasFewerThreadsThanThePoolHasMembers) {
       wait_until([&] { return std::cmp_less(count_threads() - initial_count, kMachineCount); }));
 }
 
-TEST_F(RingTest, MetadataMachinesFindAnArbiterAfterAllOthersHaveNewAddresses) {
+TEST_F(RingTest, FirstAndLastMachineFindAnArbiterAfterAllOthersHaveNewAddresses) {
   start_ring(6);
-  EXPECT_FALSE(exists(get_replica_path(ring_.front()->path, 1)));
-  EXPECT_FALSE(exists(ring_.back()->path));
   Workload workload(get_url());
   for (size_t index = 1; index < ring_.size() - 1; ++index) {
     ring_[index]->destroy_machine();
     start_replacement(index);
     wait_for_announcement(*ring_[1], 0);
     for (const Machine* machine : {ring_.front(), ring_.back()}) {
-      machine->server.wait_for_message(ring_[1]->address + " is a possible arbiter");
+      machine->server.wait_for_message(remove_port(ring_[1]->address) +
+                                       ":[0-9]+ is a possible arbiter");
     }
   }
   expect_files(get_url(), workload.finish_workload());
 }
 
-TEST_F(RingTest, ExistingPoolOfFiveServersGainsACopyOnSixMachines) {
+TEST_F(RingTest, ExistingPoolOfFiveServersGainsACopy) {
   add_machines(5);
+  run_poolfs_checked({"mkfs", ring_[0]->path, "--size=48M", "--partitions=5"});
   for (size_t index = 0; index < ring_.size(); ++index) {
     Machine& machine = *ring_[index];
-    if (index == 0) {
-      run_poolfs_checked({"mkfs", machine.path, "--size=48M", "--servers=5"});
-    } else {
-      run_poolfs_checked({"mkfs", machine.path, fmt::format("--member={}", index),
-                          "--of=tcp://" + ring_[0]->address});
-    }
+    rename(get_member_path(ring_[0]->path, index), machine.path);
     machine.server.start_process(
         {"serve", machine.path, "--threads=2", "--listen", machine.address});
   }
   const uint64_t file_count =
       Workload(fmt::format("tcp://{}", fmt::join(get_addresses(), ","))).finish_workload();
   for (Machine* machine : ring_) machine->server.stop_process(SIGTERM);
-  start_ring(6);
-  ring_[1]->server.wait_for_message("pool.2: is not used, since the pool has no member 5");
+  start_ring(5);
   ring_[4]->destroy_machine();
   expect_files(get_url(), file_count);
-}
-
-TEST_F(RingTest, LastOfSixMachinesRefusesAMemberOfItsOwn) {
-  add_machines(6);
-  write_file(ring_.back()->path, "member");
-  EXPECT_THAT(run_poolfs(get_arguments(*ring_.back())).standard_error,
-              HasSubstr("append a further machine"));
 }
 
 TEST_F(RingTest, MachineWithAnotherCreationOptionCreatesNoMember) {
@@ -267,6 +261,7 @@ TEST_F(RingTest, ExistingPoolGainsACopyWhileItIsMounted) {
 }
 
 TEST_F(RingTest, LostMemberIsNeverCreatedAgain) {
+  further_arguments_ = {"--partitions=3"};  // Only member 1 is lost.
   start_ring();
   Workload(get_url()).finish_workload();
   ring_[1]->destroy_machine();
@@ -292,7 +287,7 @@ TEST_F(RingTest, NoPoolIsCreatedWhileAMachineMayHaveOne) {
 
 class PartitionedRingTest : public RingTest {
  protected:
-  PartitionedRingTest() { is_partitioned_ = true; }
+  PartitionedRingTest() { has_random_placement_ = true; }
 };
 
 TEST_F(PartitionedRingTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
@@ -345,7 +340,7 @@ TEST_F(PartitionedRingTest, FirstMachineCompletesAnInterruptedCreation) {
   expect_files(get_url(), Workload(get_url()).finish_workload());
 }
 
-TEST_F(PartitionedRingTest, EveryMachineNeedsThePoolsPartitionCount) {
+TEST_F(PartitionedRingTest, AnotherPartitionCountIsRefused) {
   start_ring();
   ring_[1]->server.stop_process(SIGTERM);
   const auto get_error = [&](const char* option) {
@@ -357,9 +352,23 @@ TEST_F(PartitionedRingTest, EveryMachineNeedsThePoolsPartitionCount) {
   EXPECT_THAT(get_error("--partitions=2"), HasSubstr("each of the 3 machines needs one"));
   for (const bool has_files : {true, false}) {
     if (!has_files) run_shell_checked("rm $1 $1.?", {ring_[1]->path});
-    for (const char* option : {"--partitions=3", "--temporary"})
-      EXPECT_THAT(get_error(option), HasSubstr("give every machine --partitions 6")) << option;
+    EXPECT_THAT(get_error("--partitions=3"), HasSubstr("the pool has 6 partitions, not 3"));
   }
+}
+
+TEST_F(RingTest, RestartNeedsNoPartitionCount) {
+  further_arguments_ = {"--partitions=4"};
+  start_ring();
+  further_arguments_.clear();
+  const uint64_t file_count = Workload(get_url()).finish_workload();
+  for (Machine* machine : ring_) machine->server.stop_process(SIGTERM);
+  start_ring();
+  // A machine without files asks the others.
+  ring_[1]->destroy_machine();
+  start_machine(*ring_[1]);
+  wait_for_redundancy(get_url());
+  EXPECT_EQ(REQUIRE(open_pool(get_url()))->get_member_count(), 4);
+  expect_files(get_url(), file_count);
 }
 
 }  // namespace

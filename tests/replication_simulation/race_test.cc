@@ -1,7 +1,7 @@
 // Sequences that neither a sweep nor a few hundred seeds reach.
 #include <gtest/gtest.h>
 
-#include "pool/striped/striped_member.h"
+#include "pool/partitioned/member_connection.h"
 #include "replication_simulation/simulator/recovery_checks.h"
 
 namespace poolfs::replication_simulation {

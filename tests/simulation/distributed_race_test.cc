@@ -16,7 +16,7 @@ using enum OperationKind;
 constexpr size_t kNameCount = 8;
 
 Scenario make_scenario(uint32_t retained_name_count = 0) {
-  return Scenario(true, 1, 3, 1, retained_name_count, Scenario::kDefaultBucketCount,
+  return Scenario(true, 3, 1, retained_name_count, Scenario::kDefaultBucketCount,
                   Partitioning::kDistributed);
 }
 

@@ -22,7 +22,7 @@ class SimulatedListingTest : public testing::TestWithParam<bool> {
     constexpr int kRenameCountLimit = 8;  // During one pause.
     Random random(seed);
     // A remote writer copies every removed name, and the frozen clock lets no copy expire.
-    Scenario scenario(GetParam(), 1, 3, 1,
+    Scenario scenario(GetParam(), 3, 1,
                       has_space_for_copies ? kMaxPauseCount * kRenameCountLimit : 0);
     Process& process = scenario.victim_host.process;
     const InodeNumber directory = scenario.first_directory;

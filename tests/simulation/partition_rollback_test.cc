@@ -36,7 +36,7 @@ std::set<bool> explore_rollbacks(uint32_t member_index, bool loses_suffix) {
   for (uint64_t access_index = 0; is_stopped && !testing::Test::HasFailure();
        access_index += kAccessStep * kSamplingPeriod) {
     SCOPED_TRACE(fmt::format("member {}, access {}", member_index, access_index));
-    Scenario scenario(true, 1, 3, 1, 0, Scenario::kDefaultBucketCount, Partitioning::kDistributed);
+    Scenario scenario(true, 3, 1, 0, Scenario::kDefaultBucketCount, Partitioning::kDistributed);
     Cluster& cluster = scenario.cluster;
     SimulatedServer& server = cluster.get_simulator().get_servers()[member_index];
     Process& victim = scenario.victim_host.process;

@@ -25,7 +25,7 @@ class RaceFixture : public testing::TestWithParam<bool> {
                            Partitioning partitioning = get_default_partitioning()) {
     uint64_t access_index = 0;
     for (bool is_stopped = true; is_stopped; access_index += sampling_period) {
-      Scenario scenario(GetParam(), 1, 3, 1, 0, bucket_count, partitioning);
+      Scenario scenario(GetParam(), 3, 1, 0, bucket_count, partitioning);
       scenario.cluster.get_simulator().set_clock_frozen(false);
       is_stopped =
           scenario.run_victim(prepare, access_index, [&] { scenario.victim_host.process.pause(); });

@@ -123,7 +123,7 @@ void explore_removal(Remover remover, Change change, bool is_remote, Partitionin
   bool is_paused = true;
   for (uint64_t access_index = 0; is_paused; access_index += sampling_period) {
     SCOPED_TRACE(fmt::format("before access {}", access_index));
-    RemovalScenario scenario(is_remote, 1, 3, 1, 0, Scenario::kDefaultBucketCount, partitioning);
+    RemovalScenario scenario(is_remote, 3, 1, 0, Scenario::kDefaultBucketCount, partitioning);
     const auto prepare_removal = [&](Scenario&) {
       scenario.cluster.report_error(scenario.create_entries(remover));
       return [&] { std::ignore = scenario.remove_entries(remover); };

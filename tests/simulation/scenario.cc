@@ -18,30 +18,26 @@ Partitioning get_default_partitioning() {
   return name == std::string_view("random") ? Partitioning::kRandom : Partitioning::kDistributed;
 }
 
-Scenario::Scenario(bool is_remote, uint32_t member_count, uint32_t max_hosts,
-                   uint32_t workers_per_host, uint32_t retained_name_count, uint32_t bucket_count,
-                   Partitioning partitioning)
-    : cluster({.simulator = {.is_remote = is_remote, .is_clock_frozen = true},
-               .format = {.max_hosts = max_hosts,
-                          .lease = kLeaseTicks * kTickInterval,
-                          .member_count = member_count,
-                          .partition_count =
-                              is_remote && member_count == 1 && partitioning != Partitioning::kNone
-                                  ? 3U
-                                  : 1U,
-                          .workers_per_host = workers_per_host,
-                          .hazard_slots_per_host = 16,
-                          .removal_log_capacity = 2,
-                          .fingerprint_bits = 2,
-                          .extent_fanout = 4,
-                          .bucket_count = bucket_count,
-                          .record_count = 256 + retained_name_count,
-                          .word_line_count = 128,
-                          .listing_page_count = 128 + retained_name_count / kNamesPerListingPage,
-                          .data_block_count = 128,
-                          .stripe_size = kBlockSize,
-                          .places_inodes_at_random = partitioning == Partitioning::kRandom},
-               .has_base_content = true}) {
+Scenario::Scenario(bool is_remote, uint32_t max_hosts, uint32_t workers_per_host,
+                   uint32_t retained_name_count, uint32_t bucket_count, Partitioning partitioning)
+    : cluster(
+          {.simulator = {.is_remote = is_remote, .is_clock_frozen = true},
+           .format = {.max_hosts = max_hosts,
+                      .lease = kLeaseTicks * kTickInterval,
+                      .partition_count = is_remote && partitioning != Partitioning::kNone ? 3U : 1U,
+                      .workers_per_host = workers_per_host,
+                      .hazard_slots_per_host = 16,
+                      .removal_log_capacity = 2,
+                      .fingerprint_bits = 2,
+                      .extent_fanout = 4,
+                      .bucket_count = bucket_count,
+                      .record_count = 256 + retained_name_count,
+                      .word_line_count = 128,
+                      .listing_page_count = 128 + retained_name_count / kNamesPerListingPage,
+                      .data_block_count = 128,
+                      .image_stripe_size = kBlockSize,
+                      .places_inodes_at_random = partitioning == Partitioning::kRandom},
+           .has_base_content = true}) {
   cluster.report_error(cluster.join_host(survivor_host));
   cluster.report_error(cluster.join_host(victim_host));
   create_tree(partitioning);

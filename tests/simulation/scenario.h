@@ -43,9 +43,8 @@ class Scenario : public ScenarioTree {
   static constexpr Payload kSmallPayload{.source_offset = 1, .length = 100};
 
   // The clock is frozen. The pool gets additional space for `retained_name_count` copies of names.
-  explicit Scenario(bool is_remote, uint32_t member_count = 1, uint32_t max_hosts = 3,
-                    uint32_t workers_per_host = 1, uint32_t retained_name_count = 0,
-                    uint32_t bucket_count = kDefaultBucketCount,
+  explicit Scenario(bool is_remote, uint32_t max_hosts = 3, uint32_t workers_per_host = 1,
+                    uint32_t retained_name_count = 0, uint32_t bucket_count = kDefaultBucketCount,
                     Partitioning partitioning = get_default_partitioning());
 
   // Runs the action, and calls `stop` before its access with `access_index`. Returns false if the

@@ -77,7 +77,7 @@ class WorkerLoanTest : public testing::TestWithParam<std::tuple<bool, bool>> {
     bool is_stopped = true;
     uint64_t added_writer_count = 0;
     for (uint64_t access_index = 0; is_stopped; access_index += kSamplingPeriod) {
-      Scenario scenario(std::get<0>(GetParam()), 1, kHostCount, kWritersPerHost);
+      Scenario scenario(std::get<0>(GetParam()), kHostCount, kWritersPerHost);
       Cluster& cluster = scenario.cluster;
       cluster.get_simulator().set_clock_frozen(false);
       scenario.execute_checked(scenario.victim,

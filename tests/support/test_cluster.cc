@@ -61,7 +61,7 @@ void pause_daemon(const std::filesystem::path& directory, const std::string& nam
   }
 }
 
-// The members of a striped pool can be checked only through their servers.
+// The members of a partitioned pool can be checked only through their servers.
 void check_stopped_pool(const std::filesystem::path& directory, int server_count) {
   const Cluster cluster = Cluster::load(directory).value();
   std::vector<std::unique_ptr<ChildProcess>> servers;
@@ -98,8 +98,7 @@ TestCluster::TestCluster(const MountTransports& transports, TestClusterOptions o
                                         "--transport=" + transports.pool,
                                         "--fuse-transport=" + transports.fuse};
   if (options_.server_count > 1)
-    arguments.push_back(fmt::format("--{}={}", options_.is_partitioned ? "partitions" : "servers",
-                                    options_.server_count));
+    arguments.push_back(fmt::format("--servers={}", options_.server_count));
   if (options_.replica_count > 1) {
     arguments.emplace_back("--replicas=2");
     arguments.push_back(

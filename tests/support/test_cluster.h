@@ -31,8 +31,7 @@ void wait_for_redundancy(const std::string& url);
 
 struct TestClusterOptions {
   int host_count = 2;
-  int server_count = 1;  // Above 1, the pool is striped, or partitioned.
-  bool is_partitioned = false;
+  int server_count = 1;  // Above 1, the pool is partitioned.
   int replica_count = 1;
   std::string size = "128M";
   // For `cluster up`: mkfs options, and --mount-option=--OPTION for each option of `mount`.

@@ -94,10 +94,8 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& su
   TRY(raise_active_level(connection, get_highest_level()));
   // The trailer belongs to a file, so it has no offset in a pool of several members.
   if (pool->get_member_count() == 1) {
-    auto trailer_stores = make_trailer_stores(
-        pool->get_size(),
-        superblock.is_striped() ? superblock.label.get_trailer() : layout.get_end(),
-        superblock.geometry.hash_seed);
+    auto trailer_stores =
+        make_trailer_stores(pool->get_size(), layout.get_end(), superblock.geometry.hash_seed);
     TRY(connection.execute_private_writes(trailer_stores));
   }
   return write_bytes(connection, PoolOffset{0}, get_bytes(superblock));

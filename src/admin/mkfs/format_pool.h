@@ -14,8 +14,7 @@ namespace poolfs {
 Result<void> format_pool(const std::shared_ptr<Pool>& pool, const FormatOptions& options,
                          const std::function<Result<void>(Region)>& write_image,
                          Environment& environment = get_system_environment());
-// The same for a planned `superblock`. If that is striped, `pool` is its member 0: an empty file
-// system has nothing in its data heap.
+// The same for a planned `superblock`.
 Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& superblock,
                          bool is_zero_filled,
                          const std::function<Result<void>(Region)>& write_image,

@@ -18,8 +18,8 @@
 #include "format/level_word.h"
 #include "image/image_writer.h"
 #include "image/source_directory.h"
+#include "pool/partitioned/member_connection.h"
 #include "pool/partitioned/partitioned_pool.h"
-#include "pool/striped/striped_member.h"
 
 namespace poolfs {
 namespace {
@@ -73,8 +73,6 @@ Result<ImagePlan> plan_base_image(const MakePoolOptions& options) {
 }
 
 Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, const ImagePlan& plan) {
-  if (options.partition_count != 1 && options.server_count != 1)
-    return make_error(EINVAL, "a pool cannot have both --servers and --partitions");
   const auto divide_count = [&](uint64_t count) {
     return divide_up(count, std::max(options.partition_count, 1U));
   };
@@ -82,7 +80,6 @@ Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, cons
                                      .max_entries = options.max_entries,
                                      .max_hosts = options.max_hosts,
                                      .lease = options.lease,
-                                     .member_count = options.server_count,
                                      .has_checksums = options.has_checksums,
                                      .partition_count = options.partition_count,
                                      .record_count = divide_count(options.record_count),
@@ -215,7 +212,7 @@ Result<void> make_pool_in_place(const std::shared_ptr<MappedPool>& pool,
 
 Result<void> make_pool(const std::filesystem::path& path, const MakePoolOptions& options) {
   std::error_code error;
-  if (options.server_count == 1 && options.partition_count == 1 && is_character_file(path, error)) {
+  if (options.partition_count == 1 && is_character_file(path, error)) {
     return make_pool_in_place(TRY(MappedPool::open_path(path)), options);
   }
   return make_pool_files(path, options);

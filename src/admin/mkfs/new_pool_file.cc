@@ -80,7 +80,7 @@ Result<std::filesystem::path> resolve_pool_path(const std::filesystem::path& pat
   }
   std::error_code error;
   if (is_character_file(path, error)) {
-    return make_error(EINVAL, "{}: a member of a striped pool must be a file, not a device",
+    return make_error(EINVAL, "{}: a member of a partitioned pool must be a file, not a device",
                       path.native());
   }
   // Replaces the target of a symbolic link, not the link.

@@ -49,8 +49,7 @@ Result<ServerCounts> initialize_pool(const UpArguments& arguments, const Cluster
                           [](const CLI::Option* option) { return option->count() > 0; });
   const uint32_t default_replica_count = has_second_copy && !should_create ? 2 : 1;
   const ServerCounts counts{
-      should_create ? std::max(arguments.pool.server_count, arguments.pool.partition_count)
-                    : read_member_count(cluster),
+      should_create ? arguments.pool.partition_count : read_member_count(cluster),
       arguments.replica_count != 0 ? arguments.replica_count : default_replica_count};
   if (const uint32_t count = counts.member_count * counts.replica_count;
       count > 1 && arguments.transport == "mmap") {
@@ -62,9 +61,6 @@ Result<ServerCounts> initialize_pool(const UpArguments& arguments, const Cluster
   TRY(run_mkfs(path, arguments.pool));
   for (uint32_t index = 0; index < counts.member_count; ++index) {
     if (arguments.pool.should_overwrite) std::filesystem::remove(cluster.get_pool_path(index, 1));
-    if (index == 0 || arguments.pool.partition_count > 1) continue;
-    TRY(make_pool_member(cluster.get_pool_path(index), *TRY(open_pool(path)), index,
-                         arguments.pool.should_overwrite));
   }
   return counts;
 }
@@ -113,7 +109,7 @@ void define_up(CLI::App& parent) {
   command
       .add_option("--transport", arguments->transport,
                   "How hosts reach the pool: mapped, or through a memory server on loopback "
-                  "(default: mmap, or tcp for a striped pool)")
+                  "(default: mmap, or tcp for several servers)")
       ->check(CLI::IsMember({"mmap", "tcp"}));
   command.add_option("--fuse-transport", arguments->fuse_transport, "As for `poolfs mount`")
       ->check(CLI::IsMember(fuse::get_transport_choices()))
@@ -135,6 +131,9 @@ void define_up(CLI::App& parent) {
 
   const size_t own_option_count = command.get_options().size();
   add_mkfs_options(command, arguments->pool);
+  add_count_option(command, "--servers", arguments->pool.partition_count, {1, kMaxMemberCount},
+                   "Divide the pool into N partitions, with a memory server each")
+      ->excludes("--partitions");
   const std::vector<CLI::Option*> all_options = command.get_options();
   arguments->mkfs_options.assign(all_options.begin() + own_option_count, all_options.end());
   set_action(command, [arguments] { return start_cluster(*arguments); });

@@ -9,7 +9,6 @@
 #include "common/os/descriptor_limit.h"
 #include "common/units.h"
 #include "pool/pool_url.h"
-#include "pool/ring_placement.h"
 #include "server/server_metrics.h"
 #include "tools/replicas/machine_ring.h"
 #include "tools/replicas/ring_formatter.h"
@@ -29,7 +28,7 @@ struct ServeArguments {
   ReplicaServiceOptions options;
   RingOptions ring;
   MakePoolOptions new_pool;
-  std::shared_ptr<RingFormatter> formatter;  // Null unless the ring may create a partitioned pool.
+  std::shared_ptr<RingFormatter> formatter;  // Null unless the ring may create a pool.
   std::string metrics_address;
   bool is_temporary = false;
 };
@@ -99,16 +98,35 @@ Result<void> check_new_pool_options(const Superblock& superblock, const MakePool
   return {};
 }
 
-// Unlike the other options for a new pool, --partitions determines the files of each machine.
-Result<void> check_partition_count(const Superblock& superblock, const RingOptions& ring) {
+// Unlike the other options for a new pool, the partition count determines the files of each
+// machine.
+Result<void> check_partition_count(const Superblock& superblock, const ServeArguments& arguments) {
+  const RingOptions& ring = arguments.ring;
   if (ring.machines.empty() || superblock.partitions.count == ring.partition_count) return {};
   if (superblock.is_partitioned()) {
-    return make_error(EINVAL, "the pool has {0} partitions; give every machine --partitions {0}",
-                      superblock.partitions.count);
+    return make_error(EINVAL,
+                      "the pool has {0} partitions, not {1}; start again without --partitions, or "
+                      "with --partitions {0}",
+                      superblock.partitions.count, ring.partition_count);
   }
+  if (arguments.new_pool.partition_count <= 1) return {};
   return make_error(EINVAL,
                     "--partitions cannot change an existing pool, which has none; create a new "
                     "pool, and copy the files with `poolfs export` and `import`");
+}
+
+Result<void> plan_ring(ServeArguments& arguments, const TokenKey& key) {
+  MakePoolOptions options = arguments.new_pool;
+  RingOptions& ring = arguments.ring;
+  if (options.partition_count <= 1)
+    options.partition_count = TRY(choose_partition_count(ring, arguments.pool_path, key));
+  ring.partition_count = options.partition_count;
+  if (options.size == 0) return {};
+  if (!arguments.is_temporary) TRY(check_pool_survives_logout(arguments.pool_path));
+  options.should_record_options = true;
+  arguments.formatter = std::make_shared<RingFormatter>(options);
+  ring.make_first_member = std::bind_front(&RingFormatter::make_first_member, arguments.formatter);
+  return {};
 }
 
 // A file that is missing or damaged is checked when it is copied from its peer.
@@ -117,18 +135,22 @@ Result<void> check_existing_file(const ReplicaServiceOptions& options) {
     return fetch_unchecked_superblock(*pool);
   });
   if (!superblock || !has_valid_checksum(*superblock)) return {};
+  if (superblock->label.geometry.is_striped()) return make_striped_pool_error(options.path);
   const Result<void> result = options.check_superblock(*superblock);
   if (!result) return add_error_context(options.path.native(), result.error());
   return {};
 }
 
-Result<int> serve_replicas(const ServeArguments& arguments) {
+Result<int> serve_replicas(ServeArguments& arguments) {
   const ServerOptions& server_options = arguments.options.server;
   const TokenKey key =
       TRY(load_token_key(server_options.token_file, server_options.second_token_file));
   const bool is_ring = !arguments.ring.machines.empty();
   std::vector<ReplicaServiceOptions> replicas = {arguments.options};
-  if (is_ring) replicas = TRY(plan_ring_replicas(arguments.ring, arguments.options, key));
+  if (is_ring) {
+    TRY(plan_ring(arguments, key));
+    replicas = TRY(plan_ring_replicas(arguments.ring, arguments.options, key));
+  }
   for (const ReplicaServiceOptions& options : replicas) TRY(check_existing_file(options));
   if (is_ring) TRY(check_reported_level(replicas.front(), key));
   ReplicaServices services;
@@ -155,7 +177,8 @@ Result<int> serve_single_copy(const ServeArguments& arguments) {
   options.is_formatted = pool_context || read_member_label(*pool);
   if (!options.is_formatted) {
     const auto superblock = fetch_unchecked_superblock(*pool);
-    if (superblock && superblock->needs_upgrade()) return tl::make_unexpected(pool_context.error());
+    if (superblock && (superblock->needs_upgrade() || superblock->label.geometry.is_striped()))
+      return tl::make_unexpected(pool_context.error());
     spdlog::warn("{}", describe_error(pool_context.error()));
   }
   const auto server = TRY(MemoryServer::start(pool, options));
@@ -176,7 +199,7 @@ Result<int> run_serve(ServeArguments& arguments) {
   TRY(raise_descriptor_limit());  // Every host has up to a few dozen connections.
   arguments.options.path = arguments.pool_path;
   arguments.options.check_superblock = [&arguments](const Superblock& superblock) -> Result<void> {
-    TRY(check_partition_count(superblock, arguments.ring));
+    TRY(check_partition_count(superblock, arguments));
     return check_new_pool_options(superblock, arguments.new_pool);
   };
   arguments.options.server.process = std::make_shared<ServerProcess>();
@@ -236,7 +259,7 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
           .add_option("--machines", arguments.ring.machines,
                       "Keep two copies of the pool on these machines, at least three, which all "
                       "run this command. "
-                      "Each has the files POOL and POOL.1, or from six machines on up to POOL.9, "
+                      "By default each has the files POOL and POOL.1 to POOL.3, "
                       "and serves them on consecutive ports from 7468")
           ->delimiter(',')
           ->allow_extra_args(false)
@@ -284,33 +307,11 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
   add_mkfs_options(command, arguments.new_pool);
   add_temporary_option(command, arguments.is_temporary);
   command.remove_option(command.get_option("--force"));
-  command.remove_option(command.get_option("--servers"));
   const std::vector<CLI::Option*> all_options = command.get_options();
   for (CLI::Option* option : std::span(all_options).subspan(own_option_count))
     option->needs(machines);
   // Only the first machine reads the directory.
   command.get_option("--base")->get_validator(0)->active(false);
-}
-
-Result<void> plan_new_pool(ServeArguments& arguments) {
-  MakePoolOptions& options = arguments.new_pool;
-  RingOptions& ring = arguments.ring;
-  const auto machine_count = static_cast<uint32_t>(ring.machines.size());
-  if (options.partition_count == 0)
-    options.partition_count = std::min(2 * machine_count, kMaxPartitionCount);
-  if (options.partition_count > 1) {
-    ring.partition_count = options.partition_count;
-  } else {
-    options.server_count = static_cast<uint32_t>(compute_ring_placement(machine_count).size());
-  }
-  options.should_record_options = true;
-  if (options.size == 0) return {};
-  if (!arguments.is_temporary) TRY(check_pool_survives_logout(arguments.pool_path));
-  if (ring.partition_count != 0) arguments.formatter = std::make_shared<RingFormatter>(options);
-  ring.make_first_member = [options, formatter = arguments.formatter](const auto& path) {
-    return formatter ? formatter->make_first_member(path) : run_mkfs(path, options);
-  };
-  return {};
 }
 
 void define_serve(CLI::App& program) {
@@ -332,7 +333,6 @@ void define_serve(CLI::App& program) {
       return make_error(EINVAL, "--failover-timeout must be {}ms to {}h",
                         kMinFailoverTimeout.count(), kMaxFailoverTimeout.count());
     }
-    TRY(plan_new_pool(*arguments));
     return run_serve(*arguments);
   });
 }

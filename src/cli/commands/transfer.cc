@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "admin/striped_files.h"
 #include "cli/command.h"
 #include "common/units.h"
 #include "frontend/access/token_file.h"
@@ -15,7 +16,9 @@ namespace {
 
 struct ExportArguments {
   PoolArguments pool;
+  std::vector<std::string> striped_paths;
   bool includes_sealed = false;
+  bool is_forced = false;
 };
 
 int report_omissions(const std::vector<std::string>& omissions) {
@@ -29,8 +32,13 @@ Result<int> run_export(const ExportArguments& arguments) {
   }
   // The host must leave the pool also if the reader exits.
   std::signal(SIGPIPE, SIG_IGN);
+  const bool is_striped = !arguments.striped_paths.empty();
+  const auto pool =
+      TRY(is_striped ? open_striped_files(arguments.striped_paths, arguments.is_forced)
+                     : open_pool_with_timeout(arguments.pool));
+  // Maintenance could evict entries from the copy of a striped pool.
   const auto file_system =
-      TRY(FileSystem::join(TRY(open_pool_with_timeout(arguments.pool)), {.is_read_only = true}));
+      TRY(FileSystem::join(pool, {.is_read_only = true, .has_maintenance_thread = !is_striped}));
   TRY(file_system->set_description("poolfs export"));
   const ExportReport report =
       TRY(export_pool(*file_system, STDOUT_FILENO, arguments.includes_sealed));
@@ -72,11 +80,26 @@ void define_export(CLI::App& program) {
   CLI::App& command = add_command(
       program, "export",
       "Write the files of a pool to standard output as a tar stream, while other hosts use it",
-      "poolfs export /dev/shm/pool > pool.tar");
+      "poolfs export /dev/shm/pool > pool.tar\n"
+      "poolfs export --striped old/*/pool old/*/pool.[0-9] > pool.tar");
   add_pool_arguments(command, arguments->pool);
   command.add_flag("--include-sealed", arguments->includes_sealed,
                    "Also export the sealed subtrees of the base image, as ordinary files");
-  set_action(command, [arguments] { return run_export(*arguments); });
+  CLI::Option* pool = command.get_option("POOL")->required(false);
+  CLI::Option* striped =
+      command
+          .add_option("--striped", arguments->striped_paths,
+                      "In place of POOL: all files of a stopped striped pool, which stay unchanged")
+          ->type_name("FILE")
+          ->excludes(pool);
+  command
+      .add_flag("--force", arguments->is_forced,
+                "Export striped files even if they may lack confirmed changes")
+      ->needs(striped);
+  set_action(command, [arguments, pool, striped] {
+    if (!*pool && !*striped) throw CLI::RequiredError("POOL");
+    return run_export(*arguments);
+  });
 }
 
 void define_import(CLI::App& program) {

@@ -77,7 +77,7 @@ void define_upgrade(CLI::App& program) {
                    "Declare every host dead that has not left the pool. Power off those that map "
                    "it first: if one resumes, it corrupts the pool. Required for a DAX device");
   command.add_flag("--base-checksums", arguments->adds_only_checksums,
-                   "Only add the checksums. The pool may be in use, striped or replicated");
+                   "Only add the checksums. The pool may be in use, partitioned or replicated");
   command
       .add_flag("--activate", arguments->should_activate,
                 "Only raise the pool's active level to that of this release, once all hosts and "

@@ -143,10 +143,8 @@ Result<void> replace_in_leaf(Context& context, Inode& inode, Node leaf, BlockRan
 }
 
 // Writes `entries` as nodes of equal size, and appends an index entry for each.
-Result<void> write_nodes(Context& context, const Inode& inode, Node entries, ExtentVector& output,
-                         size_t min_node_count = 0) {
-  const size_t node_count = std::max<size_t>(
-      min_node_count, divide_up(entries.size(), context.layout.get_geometry().extent_fanout));
+Result<void> write_nodes(Context& context, const Inode& inode, Node entries, ExtentVector& output) {
+  const size_t node_count = divide_up(entries.size(), context.layout.get_geometry().extent_fanout);
   for (size_t index = 0; index < node_count; ++index) {
     const size_t start = entries.size() * index / node_count;
     const Node node = entries.subspan(start, entries.size() * (index + 1) / node_count - start);
@@ -260,38 +258,6 @@ Result<void> replace_extents(Context& context, Inode& inode, BlockRange range, N
   if (root.empty()) height = 0;
   inode.root = root;
   return {};
-}
-
-Result<void> split_large_root(Context& context, Inode& inode) {
-  // The records that the rest of the transaction may allocate: the inode, its name, two shard
-  // tables and two retained names. The root is split only if these remain, so its leaves cause no
-  // ENOSPC.
-  constexpr uint32_t kOtherRecordCount = 6;
-  if (!context.layout.is_striped() || !inode.record.is_immutable() ||
-      inode.record.tree_height > 0 ||
-      sizeof(InodeRecord) + inode.root.size_bytes() <= kSmallRecordSize) {
-    return {};
-  }
-  // At least 2 leaves, to keep the invariant of replace_extents() that no root has a single child.
-  const auto leaf_count =
-      std::max<uint32_t>(2, divide_up(inode.root.size_bytes(), kSmallRecordSize));
-  if (!TRY(context.get_allocator(inode.get_partition())
-               .try_require(Heap::kRecord, leaf_count + kOtherRecordCount))) {
-    return {};
-  }
-  ExtentVector entries(context.txn.get_arena());
-  TRY(write_nodes(context, inode, inode.root, entries, leaf_count));
-  inode.root = build_root(context, entries);
-  inode.record.tree_height = 1;
-  return {};
-}
-
-bool has_small_tree(const Inode& inode) {
-  const auto is_small_leaf = [](const Extent& entry) {
-    return RecordReference(entry.target).get_heap() == Heap::kRecord;
-  };
-  return inode.record.tree_height == 1 && inode.entry.reference.get_heap() == Heap::kRecord &&
-         std::ranges::all_of(inode.root, is_small_leaf);
 }
 
 Result<void> mark_extents_unwritten(Context& context, Inode& inode, BlockRange range) {

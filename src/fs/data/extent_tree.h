@@ -40,12 +40,6 @@ enum class OldBlocks : uint8_t { kFree, kKeep };
 Result<void> replace_extents(Context& context, Inode& inode, BlockRange range,
                              std::span<const Extent> new_extents,
                              OldBlocks old_blocks = OldBlocks::kFree);
-// In a striped pool, an inode record above kSmallRecordSize takes a block on a data member, which
-// adds round trips to each lookup and each commit of that inode. If the file is immutable, this
-// moves the extents into leaves in the record heap, on member 0. The caller stores the inode.
-Result<void> split_large_root(Context& context, Inode& inode);
-// True for a stored tree of height 1 that is entirely in the record heap: at most 96 extents.
-bool has_small_tree(const Inode& inode);
 // Makes the blocks in `range` read as zeros, and keeps them reserved.
 Result<void> mark_extents_unwritten(Context& context, Inode& inode, BlockRange range);
 

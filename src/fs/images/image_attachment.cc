@@ -78,7 +78,6 @@ Result<InodeNumber> publish_image(Context& context, ImageRecord record, std::str
   Inode file = TRY(load_inode(context, record.file));
   TRY(add_first_link(context, file));
   file.record.set_flag(kImmutable);
-  TRY(split_large_root(context, file));
   TRY(store_inode(context, file));
   record.block_count = static_cast<uint32_t>(file.record.block_count);
   TRY(insert_image_record(context, record));

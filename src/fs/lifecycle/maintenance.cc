@@ -103,23 +103,15 @@ void Maintenance::start_threads() {
     return volume_.get_evictor().run_rounds(stop_token, /*is_scheduled=*/true);
   };
   threads_.push_back(start_periodic_thread("evictor", get_eviction_interval, run_evictor));
-  const std::shared_ptr<Pool> pool = membership_.get_pool_context().pool;
-  if (pool->get_member_count() == 1) return;
-  const auto poll_members = [pool](const std::stop_token& stop_token) {
-    return translate_worker_result(pool->poll_data_members(stop_token), stop_token);
+  if (!volume_.get_layout().is_partitioned()) return;
+  const auto visit = [this, pool = membership_.get_pool_context().pool, count = uint64_t{0}](
+                         const std::stop_token& stop_token) mutable -> Result<void> {
+    if (count++ == 0) return {};
+    if (count % (kMemberPollInterval / kTickInterval) == 0)
+      TRY(translate_worker_result(pool->poll_next_member(stop_token), stop_token));
+    return visit_partitions(stop_token);
   };
-  if (volume_.get_layout().is_partitioned()) {
-    const auto visit =
-        [=, this, count = uint64_t{0}](const std::stop_token& stop_token) mutable -> Result<void> {
-      if (count++ == 0) return {};
-      if (count % (kMemberPollInterval / kTickInterval) == 0) TRY(poll_members(stop_token));
-      return visit_partitions(stop_token);
-    };
-    threads_.push_back(start_periodic_thread("partitions", get_time_until_tick, visit));
-    return;
-  }
-  threads_.push_back(start_periodic_thread(
-      "member-poll", [] { return kMemberPollInterval; }, poll_members));
+  threads_.push_back(start_periodic_thread("partitions", get_time_until_tick, visit));
 }
 
 Result<void> Maintenance::start_tasks(bool has_threads) {

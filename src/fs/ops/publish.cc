@@ -44,7 +44,6 @@ Result<Target> find_target(Context& context, const Inode& directory, std::string
 }
 
 Result<InodeNumber> bind_target(Context& context, Inode& directory, Target& target, Inode& inode) {
-  TRY(split_large_root(context, inode));
   TRY(store_inode(context, inode));
   const DirectoryShard shard = TRY(enter_shard(context, directory, target.name.partition));
   if (target.replaced) TRY(drop_link(context, target.name, *target.replaced));

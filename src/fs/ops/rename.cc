@@ -96,7 +96,6 @@ Result<void> move_inode(Context& context, Inode& inode, const Side& origin,
     set_directory_name(inode, destination.name.entry_name);
     TRY(store_inode(context, inode));
   } else if (TRY(update_moved_file(context, inode, origin, destination))) {
-    TRY(split_large_root(context, inode));
     TRY(store_inode(context, inode));
   } else if (inode.is_in_overlay() && inode.get_partition() != destination.name.partition) {
     // A lookup needs no validation of the name if both slots have one transaction ID.

@@ -44,7 +44,6 @@ Result<InodeNumber> bind_restored_file(Context& context, Inode& directory, std::
   restore_record(inode.record, attributes);
   inode.record.parent = attributes.publish_directory;
   assign_cache_tree(inode, directory, attributes.is_immutable);
-  TRY(split_large_root(context, inode));
   TRY(ignore_size_limit(count_usage_change(context, inode)));
   TRY(bind_target(context, directory, target, inode));
   TRY(restore_times(context, inode, attributes));

@@ -91,17 +91,6 @@ Result<void> prefetch_group(Transaction& txn, std::span<const SlotWord> group) {
   return txn.fetch_records(records);
 }
 
-Result<void> prefetch_leaves(Transaction& txn, std::span<const std::optional<Inode>> inodes) {
-  std::pmr::vector<Transaction::GuardedRecord> leaves(txn.get_arena());
-  for (const std::optional<Inode>& inode : inodes) {
-    if (!inode || !has_small_tree(*inode)) continue;
-    for (const Extent& entry : inode->root) {
-      leaves.push_back({get_inode_slot(txn.get_layout(), *inode), RecordReference(entry.target)});
-    }
-  }
-  return txn.fetch_records(leaves);
-}
-
 // Deals with a prefix of `group` in one transaction, and returns an outcome for each of its slots.
 Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const SlotWord> group,
                                            std::span<const InodeNumber> protected_inodes) {
@@ -121,8 +110,7 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
     if (key.kind == RecordKind::kInode) inode = TRY(decode_inode_entry(context.layout, entry));
     // Only files with few extents share a transaction. A directory, a larger file or a lock record
     // may need most of the write set.
-    const bool is_alone = !inode || inode->is_directory() ||
-                          (inode->record.tree_height > 0 && !has_small_tree(*inode));
+    const bool is_alone = !inode || inode->is_directory() || inode->record.tree_height > 0;
     if (is_alone && !inodes.empty()) break;
     if (!inode) {
       if (key.kind == RecordKind::kLocks) TRY(remove_abandoned_locks(context, key.owner));
@@ -132,7 +120,6 @@ Result<std::vector<Outcome>> reclaim_group(Context& context, std::span<const Slo
     inodes.push_back(inode);
     if (is_alone) break;
   }
-  TRY(prefetch_leaves(txn, inodes));
   const Allocator& allocator = context.get_allocator();
   const uint64_t max_block_count =
       context.layout.get_partition_capacity(Heap::kData) / kMaxFreedDivisor;

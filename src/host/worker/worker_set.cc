@@ -174,7 +174,6 @@ Result<void> WorkerSet::return_space(Worker& writer) {
 Result<void> WorkerSet::remove_worker(WorkerSlot& slot) {
   if (Worker& worker = *slot.worker; worker.allocator) {
     const auto index = static_cast<uint32_t>(get_index(worker));
-    TRY(worker.connection.resolve_data_writes());  // The next owner gets the emergency reserve.
     worker.allocator->set_keeps_surplus(false);
     Result<void> result = slot.is_usable ? return_space(worker) : Result<void>();
     if (is_corruption(result)) {

@@ -71,7 +71,6 @@ Result<uint64_t> BatchHistory::advance_position() {
 }
 
 Result<void> clear_batch_history(const PoolMemory& memory) {
-  // The positions stay, so that they keep exceeding the stripe versions of a striped pool.
   RunWords runs = TRY(load_runs(memory));
   for (Word& run : runs) run.tag = 0;
   auto write = PoolOperation::make_write(kBatchHistoryOffset, std::as_bytes(std::span(runs)));

@@ -6,7 +6,7 @@
 #include "common/bits.h"
 #include "common/thread/parallel_tasks.h"
 #include "pool/mapped/batch_executor.h"
-#include "pool/striped/striped_layout.h"
+#include "pool/member_label.h"
 
 namespace poolfs {
 namespace {

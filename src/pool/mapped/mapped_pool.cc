@@ -129,16 +129,20 @@ Result<std::shared_ptr<DirtyFlag>> MappedPool::acquire_dirty_flag() {
 Result<std::shared_ptr<Pool>> isolate_replica_file(std::shared_ptr<Pool> pool) {
   const auto* mapped_pool = dynamic_cast<const MappedPool*>(pool.get());
   if (mapped_pool == nullptr || !is_replica(mapped_pool->get_memory())) return pool;
-  FileDescriptor file = TRY(mapped_pool->reopen_file());
-  if (TRY(is_locked_elsewhere(file, LockByte::kServer))) {
+  if (TRY(is_locked_elsewhere(TRY(mapped_pool->reopen_file()), LockByte::kServer))) {
     return make_error(EBUSY,
                       "{}: is one copy of a replicated pool, and its server is running; use the "
                       "pool's URL",
                       pool->get_location());
   }
+  return TRY(map_copy_on_write(*mapped_pool));
+}
+
+Result<std::shared_ptr<MappedPool>> map_copy_on_write(const MappedPool& pool) {
+  FileDescriptor file = TRY(pool.reopen_file());
   MemoryMapping mapping =
-      TRY(MemoryMapping::map_file(file.get(), pool->get_size(), kHugePageSize, true));
-  return std::make_shared<MappedPool>(pool->get_location(), std::move(file), std::move(mapping),
+      TRY(MemoryMapping::map_file(file.get(), pool.get_size(), kHugePageSize, true));
+  return std::make_shared<MappedPool>(pool.get_location(), std::move(file), std::move(mapping),
                                       false);
 }
 

@@ -66,6 +66,9 @@ class MappedPool final : public Pool {
   PoolMemory memory_;
 };
 
+// No store to the result reaches the file of `pool`.
+Result<std::shared_ptr<MappedPool>> map_copy_on_write(const MappedPool& pool);
+
 // For a reader that holds no dirty flag, and that completes the transactions that it finds. Only
 // its server may write a replica's file, so for such a file this returns a copy-on-write mapping,
 // or fails with EBUSY while the server runs. Any other `pool` is returned unchanged.

@@ -20,7 +20,7 @@ class PartitionedPool final : public MultiMemberPool {
 
   uint64_t get_size() const override { return map_.get_pool_size(); }
   std::unique_ptr<PoolConnection> create_connection(uint64_t incarnation) override;
-  Result<void> poll_data_members(const std::stop_token& stop_token) override;
+  Result<void> poll_next_member(const std::stop_token& stop_token) override;
 
  private:
   class Connection;
@@ -170,7 +170,7 @@ std::unique_ptr<PoolConnection> PartitionedPool::create_connection(uint64_t inca
 
 // Each call visits only the next member, on a socket that it closes again. The mark that it raises
 // there covers the transactions of this process that were local to the previous member.
-Result<void> PartitionedPool::poll_data_members(const std::stop_token& stop_token) {
+Result<void> PartitionedPool::poll_next_member(const std::stop_token& stop_token) {
   const uint32_t count = get_member_count();
   const uint32_t previous_index =
       polled_index_ ? *polled_index_

@@ -1,4 +1,4 @@
-// A pool whose members each hold one partition. See invariant 8 of pool/pool.h.
+// A pool whose members each hold one partition. See invariant 7 of pool/pool.h.
 //
 // A connection opens no socket to a partition before reconnect_partitions() names it. A write that
 // follows add_dependency() first raises the high-water marks of the partitions on which it depends.

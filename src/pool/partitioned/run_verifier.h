@@ -1,5 +1,5 @@
 // Keeps hosts from using a member of a partitioned pool that is an older copy. The high-water marks
-// of pool/striped/striped_member.h show that.
+// of pool/partitioned/member_connection.h show that.
 //
 // Each run of a member's server is verified once, by any process, against the marks that all other
 // members hold for it. The member's *verified run word* then has that run's ID, so a restart costs
@@ -8,9 +8,9 @@
 
 #include <deque>
 
+#include "pool/partitioned/member_connection.h"
 #include "pool/partitioned/partition_map.h"
 #include "pool/remote/single_flight.h"
-#include "pool/striped/striped_member.h"
 
 namespace poolfs {
 

@@ -1,5 +1,5 @@
 // The steps of a Replica whose role is kPrimary.
-#include "pool/striped/striped_member.h"
+#include "pool/partitioned/member_connection.h"
 #include "server/replication/replica.h"
 
 namespace poolfs {

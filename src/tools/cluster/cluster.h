@@ -12,7 +12,7 @@ namespace poolfs {
 
 struct ClusterOptions {
   uint32_t host_count = 0;
-  bool has_server = false;                    // A striped pool has servers regardless.
+  bool has_server = false;                    // A partitioned pool has servers regardless.
   std::vector<std::string> mount_options;     // Appended to each `poolfs mount` command.
   uint16_t first_http_port = 0;               // Host K listens on this port plus K. 0 for none.
   std::vector<std::string> server_options{};  // Appended to each `poolfs serve` command.

@@ -5,9 +5,9 @@
 
 #include "admin/pool_member.h"
 #include "common/bits.h"
+#include "pool/partitioned/member_connection.h"
 #include "pool/remote/remote_pool.h"
 #include "pool/ring_placement.h"
-#include "pool/striped/striped_member.h"
 #include "tools/replicas/replication_report.h"
 
 namespace poolfs {
@@ -56,12 +56,12 @@ std::vector<std::string> list_third_machines(const MemberPlacement& placement,
   return addresses;
 }
 
-Result<void> check_no_member_file(const std::filesystem::path& path, size_t machine_count) {
-  if (std::error_code error; !exists(path, error)) return {};
-  return make_error(EEXIST,
-                    "{}: exists, but the last of {} machines keeps only a copy of member 0; if "
-                    "the file is a member of the pool, append a further machine to --machines",
-                    path.string(), machine_count);
+Result<void> check_machine_count(size_t count) {
+  if (count >= kMinRingSize && count <= kMaxMemberCount) return {};
+  return make_error(EINVAL,
+                    "--machines lists {} machines, and needs {} to {}: a third machine decides "
+                    "each failover",
+                    count, kMinRingSize, kMaxMemberCount);
 }
 
 // A machine that does not answer may have a pool, so all must answer.
@@ -112,9 +112,9 @@ Result<void> create_further_member(const MemberAddresses& first_member, uint32_t
   }
   const Result<Superblock> superblock = fetch_unchecked_superblock(**pool);
   if (!superblock) return obstacle;
+  TRY(decode_superblock(**pool, *superblock));
   if (options.check_superblock) TRY(options.check_superblock(*superblock));
   spdlog::info("{}: creates member {}", path.string(), member_index);
-  TRY(decode_superblock(**pool, *superblock));
   return make_empty_member(path, *superblock, member_index, false);
 }
 
@@ -124,21 +124,38 @@ std::filesystem::path get_replica_path(const std::filesystem::path& path, uint32
   return file_index == 0 ? path.string() : fmt::format("{}.{}", path.string(), file_index);
 }
 
+Result<uint32_t> choose_partition_count(const RingOptions& ring, const std::filesystem::path& path,
+                                        const TokenKey& key) {
+  const auto machine_count = static_cast<uint32_t>(ring.machines.size());
+  TRY(check_machine_count(machine_count));
+  const uint32_t default_count = std::min(2 * machine_count, kMaxMemberCount);
+  // Every machine has the files 0 and 1, whatever the count.
+  for (const uint32_t file_index : {0, 1}) {
+    const auto superblock =
+        MappedPool::open_path(get_replica_path(path, file_index)).and_then([](const auto& pool) {
+          return fetch_unchecked_superblock(*pool);
+        });
+    if (superblock && has_valid_checksum(*superblock))
+      return superblock->is_partitioned() ? superblock->partitions.count : default_count;
+  }
+  const PoolUrl first_members{TRY(expand_ring(ring.machines, machine_count))};
+  for (const MemberReport& member :
+       fetch_member_reports(first_members, key, {.is_from_server = true})) {
+    for (const auto& [address, status] : member.replicas) {
+      if (status && status->identity.is_partitioned != 0) return status->identity.member_count;
+    }
+  }
+  return default_count;
+}
+
 Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
     const RingOptions& ring, const ReplicaServiceOptions& common_options, const TokenKey& key) {
   const size_t count = ring.machines.size();
-  if (count < kMinRingSize || count > kMaxMemberCount) {
-    return make_error(EINVAL,
-                      "--machines lists {} machines, and needs {} to {}: a third machine decides "
-                      "each failover",
-                      count, kMinRingSize, kMaxMemberCount);
-  }
-  const bool is_partitioned = ring.partition_count != 0;
-  if (is_partitioned && ring.partition_count < count) {
+  TRY(check_machine_count(count));
+  if (ring.partition_count < count) {
     return make_error(EINVAL, "--partitions is {}, but each of the {} machines needs one",
                       ring.partition_count, count);
   }
-  const bool has_metadata_member = !is_partitioned && has_metadata_machines(count);
   const std::vector<MemberAddresses> members =
       TRY(expand_ring(ring.machines, ring.partition_count));
   std::vector<std::string> machine_addresses(count);
@@ -146,9 +163,6 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
     machine_addresses[index] = TRY(get_replica_address(ring.machines[index], 0));
   }
   const size_t own_index = TRY(find_own_index(ring, machine_addresses));
-  if (has_metadata_member && own_index == count - 1) {
-    TRY(check_no_member_file(common_options.path, count));
-  }
   const bool is_ring_local = std::ranges::all_of(machine_addresses, [](const std::string& address) {
     return find_local_address(address).has_value();
   });
@@ -163,14 +177,11 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
     options.file_index = static_cast<uint8_t>(placement[replica_index].file_index);
     options.path = get_replica_path(common_options.path, options.file_index);
     options.member_index = member_index;
-    options.pool_url = {members};
-    if (!is_partitioned) options.pool_url.machines = ring.machines;
+    options.pool_url = {members, ring.machines};
     options.own_address = members[member_index][replica_index];
     options.peer_address = members[member_index][1 - replica_index];
     options.server.listen_address = choose_listen_address(options.own_address, is_ring_local);
     options.arbiter_addresses = list_third_machines(placement, machine_addresses);
-    // A metadata machine has no other replica, whose peer could be the arbiter.
-    if (has_metadata_member && member_index == 0) options.arbiter_member = members[1];
     if (replica_index != 0) continue;
     options.prefers_primary_role = true;
     options.create_member = [ring, members, member_index, options, key] {
@@ -181,7 +192,7 @@ Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
   // All replicas of a machine catch up at once, and their queues add up on its link.
   for (ReplicaServiceOptions& options : replicas) {
     options.copy_window_size /= divide_up(replicas.size(), 2);
-    if (is_partitioned) options.server.primary_count = divide_up(replicas.size(), 2);
+    options.server.primary_count = divide_up(replicas.size(), 2);
   }
   return replicas;
 }

@@ -47,7 +47,7 @@ void update_arbiters(std::span<const std::unique_ptr<ReplicaService>> services) 
     for (const auto& [owner, address] : peers) {
       if (owner != service.get()) addresses.push_back(address);
     }
-    std::ranges::copy(service->list_arbiters(), std::back_inserter(addresses));
+    std::ranges::copy(service->get_options().arbiter_addresses, std::back_inserter(addresses));
     service->visit_server(
         [&](MemoryServer& server) { server.get_replica()->set_arbiters(addresses); });
   }
@@ -74,12 +74,6 @@ Result<bool> check_reported_level(const ReplicaServiceOptions& options, const To
     TRY(levels.check_support(address, get_highest_level()));
   }
   return member.find_primary() != nullptr;
-}
-
-std::vector<std::string> ReplicaService::list_arbiters() {
-  std::vector<std::string> addresses = arbiter_follower_.get_addresses();
-  std::ranges::copy(options_.arbiter_addresses, std::back_inserter(addresses));
-  return addresses;
 }
 
 Result<void> ReplicaService::restart_server() {
@@ -216,6 +210,7 @@ Result<void> ReplicaService::prepare_file(const Peer& peer) {
     spdlog::warn("{}: {}; retrying", options_.path.string(), describe_error(superblock.error()));
     return {};
   }
+  if (superblock->label.geometry.is_striped()) return make_striped_pool_error(peer.address);
   const uint64_t file_size = (*member)->get_size();
   if (make_member_identity(*superblock, file_size) != peer.status->identity) return {};
   if (options_.check_superblock) TRY(options_.check_superblock(*superblock));

@@ -3,7 +3,6 @@
 
 #include "pool/pool_url.h"
 #include "server/memory_server.h"
-#include "tools/replicas/member_follower.h"
 
 namespace poolfs {
 
@@ -15,8 +14,6 @@ struct ReplicaServiceOptions {
   std::string own_address{};  // By default, the listen address, or this machine's name.
   std::string peer_address{};
   std::vector<std::string> arbiter_addresses{};
-  // The servers of this member are arbiters too, also after they were replaced under new names.
-  MemberAddresses arbiter_member{};
   PoolUrl pool_url{};  // A slow partner is excluded only while these members have no other fault.
   std::optional<uint32_t> member_index{};  // If set, the file must be this member.
   uint8_t file_index = kNoFileIndex;
@@ -34,12 +31,10 @@ struct ReplicaServiceOptions {
 class ReplicaService {
  public:
   ReplicaService(ReplicaServiceOptions options, const TokenKey& key)
-      : options_(std::move(options)), key_(key), arbiter_follower_(options_.arbiter_member, key) {}
+      : options_(std::move(options)), key_(key) {}
 
   const ReplicaServiceOptions& get_options() const { return options_; }
   const TokenKey& get_key() const { return key_; }
-  // Thread-safe.
-  std::vector<std::string> list_arbiters();
   // Opens the file again, and returns once the server listens.
   Result<void> restart_server();
   // Call this periodically. It fails for a wrong configuration, or if it cannot create the file.
@@ -59,7 +54,6 @@ class ReplicaService {
 
   const ReplicaServiceOptions options_;
   const TokenKey key_;
-  MemberFollower arbiter_follower_;
   std::mutex mutex_;  // Guards changes of `server_`.
   std::unique_ptr<MemoryServer> server_;
   bool had_file_ = false;  // At the latest restart_server().

@@ -7,8 +7,8 @@
 #include "admin/pool_member.h"
 #include "format/level_word.h"
 #include "pool/integrity/dirty_flag.h"
+#include "pool/partitioned/member_connection.h"
 #include "pool/protocol/handshake.h"
-#include "pool/striped/striped_member.h"
 
 namespace poolfs {
 namespace {
@@ -17,8 +17,8 @@ namespace {
 constexpr uint32_t kMaxPlausibleVersion = 100;
 
 Result<PoolOffset> get_trailer_offset(const Superblock& superblock) {
-  return superblock.is_member() ? superblock.label.get_trailer()
-                                : TRY(superblock.compute_layout()).get_end();
+  return superblock.is_partitioned() ? superblock.label.get_trailer()
+                                     : TRY(superblock.compute_layout()).get_end();
 }
 
 // The records, the block checksums and the data blocks. See format/checksums.h.
@@ -35,14 +35,9 @@ Result<std::vector<Region>> list_host_verified_regions(const Superblock& superbl
                        make_region(locate(layout.get_block_checksum(0)),
                                    PoolOffset{layout.get_partition_map().member_size})};
   }
-  const MemberLabel& label = superblock.label;
-  const Region stripes =
-      superblock.is_striped() ? label.geometry.get_member_stripes(label.member_index) : Region();
-  if (label.member_index != 0) return std::vector{stripes};
-  const PoolOffset end = superblock.is_striped() ? stripes.offset + stripes.size
-                                                 : PoolOffset{superblock.get_file_size()};
-  return std::vector{make_region(layout.get_unit(Heap::kRecord, 0), layout.get_metadata().offset),
-                     make_region(layout.get_block_checksum(0), end)};
+  return std::vector{
+      make_region(layout.get_unit(Heap::kRecord, 0), layout.get_metadata().offset),
+      make_region(layout.get_block_checksum(0), PoolOffset{superblock.get_file_size()})};
 }
 
 // Returns null if there is no file, or it has no bytes.
@@ -89,14 +84,17 @@ Result<void> check_overwritable(const MappedPool& pool, const Superblock& superb
   TRY(check_unused(pool));
   const Superblock old_superblock = copy_superblock(pool);
   if (old_superblock.geometry.hash_seed == superblock.geometry.hash_seed) return {};
+  if (has_valid_checksum(old_superblock) && old_superblock.label.geometry.is_striped())
+    return make_striped_pool_error(pool.get_location());
   if (pool.get_size() != file_size) {
     return make_error(EEXIST,
                       "{}: has a size of {} bytes, but the member has {}; remove the file, or give "
                       "another path",
                       pool.get_location(), pool.get_size(), file_size);
   }
-  // The size of a striped pool's member is no round number that another file could have.
-  if (superblock.is_striped() || old_superblock.magic == kMagic || has_zero_header(pool)) return {};
+  // Only a damaged member has both the path and the exact size of a partition's file.
+  if (superblock.is_partitioned() || old_superblock.magic == kMagic || has_zero_header(pool))
+    return {};
   return make_error(EEXIST, "{}: not a poolfs pool; remove the file, or give another path",
                     pool.get_location());
 }
@@ -118,8 +116,8 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   const Superblock superblock = copy_superblock(*pool);
   const bool has_checksum = has_valid_checksum(superblock);
   if (has_other_version(superblock) ||
-      (has_checksum &&
-       (superblock.needs_upgrade() || (superblock.features & ~kSupportedFeatures) != 0))) {
+      (has_checksum && (superblock.needs_upgrade() || superblock.label.geometry.is_striped() ||
+                        (superblock.features & ~kSupportedFeatures) != 0))) {
     TRY(attach_pool(pool, get_system_environment()));  // Fails, and names the cause.
   }
   if (has_checksum) {

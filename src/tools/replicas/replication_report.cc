@@ -147,10 +147,10 @@ std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKe
     });
     if (status == nullptr) continue;
     PoolUrl pool_url = url;
-    const MemberIdentity identity = status->identity;
-    if (!pool_url.select_members(identity.member_count, identity.is_partitioned != 0)) break;
-    if (identity.is_partitioned != 0) return fetch_member_reports({pool_url.members}, key, options);
-    members.resize(std::min(members.size(), pool_url.members.size()));
+    if (!pool_url.select_members(status->identity.member_count)) break;
+    if (pool_url.members.size() > members.size())
+      return fetch_member_reports({pool_url.members}, key, options);
+    members.resize(pool_url.members.size());
   }
   return members;
 }

@@ -35,9 +35,7 @@ PoolContext::PoolContext(std::shared_ptr<Pool> attached_pool, const Layout& pool
       slot_hints(choose_slot_hint_count(*pool, layout)),
       identity(std::make_shared<PoolIdentity>(
           pool, has_superblock ? std::optional(layout.get_geometry().hash_seed) : std::nullopt)),
-      abandoned_writes(std::make_shared<DeferredTasks<ReconnectingConnection&>>(environment)),
-      abandoned_data_writes(std::make_shared<DeferredTasks<ReconnectingConnection&>>(environment)) {
-}
+      abandoned_writes(std::make_shared<DeferredTasks<ReconnectingConnection&>>(environment)) {}
 
 PoolContext::PoolContext(const PoolContext& origin, HostIndex host_index, uint64_t host_incarnation)
     : pool(origin.pool),
@@ -49,7 +47,6 @@ PoolContext::PoolContext(const PoolContext& origin, HostIndex host_index, uint64
       slot_hints(origin.slot_hints),
       identity(origin.identity),
       abandoned_writes(origin.abandoned_writes),
-      abandoned_data_writes(origin.abandoned_data_writes),
       abort_source(origin.abort_source) {}
 
 bool PoolContext::confirm_membership(const Word& word) {
@@ -67,21 +64,14 @@ Result<std::unique_ptr<PoolContext>> attach_pool(std::shared_ptr<Pool> pool,
   return std::make_unique<PoolContext>(std::move(pool), layout, environment, true);
 }
 
-ReconnectingConnection::ReconnectingConnection(PoolContext& pool_context, bool is_metadata_only)
+ReconnectingConnection::ReconnectingConnection(PoolContext& pool_context)
     : pool_context_(pool_context),
       identity_(*pool_context.identity),
       abandoned_writes_(*pool_context.abandoned_writes),
-      is_metadata_only_(is_metadata_only),
-      pool_connection_(create_pool_connection()),
+      pool_connection_(pool_context_.pool->create_connection(pool_context_.incarnation)),
       memory_(pool_connection_->get_memory()),
       connected_partitions_(is_remote() ? PartitionSet{} : get_layout().get_partitions()),
       abort_token_(pool_context.abort_source.get_token()) {}
-
-std::unique_ptr<PoolConnection> ReconnectingConnection::create_pool_connection() const {
-  Pool& pool = *pool_context_.pool;
-  return is_metadata_only_ ? pool.create_metadata_connection(pool_context_.incarnation)
-                           : pool.create_connection(pool_context_.incarnation);
-}
 
 uint64_t ReconnectingConnection::generate_random() {
   if (!random_engine_) random_engine_.emplace(pool_context_.environment.generate_random());
@@ -142,12 +132,10 @@ Result<void> ReconnectingConnection::verify_pool_identity() {
 }
 
 Result<void> ReconnectingConnection::reconnect(PoolConnection& pool_connection,
-                                               const std::stop_token* stop_token, Scope scope) {
+                                               const std::stop_token* stop_token,
+                                               PartitionSet partitions) {
   auto result = run_wait(stop_token, [&](const std::stop_token& token) {
-    if (get_layout().is_partitioned())
-      return pool_connection.reconnect_partitions(scope.partitions, token);
-    return scope.needs_data ? pool_connection.reconnect(token)
-                            : pool_connection.reconnect_metadata(token);
+    return pool_connection.reconnect_partitions(partitions, token);
   });
   if (result || result.error().code != ESTALE) return result;
   identity_.record_loss(result.error().message);
@@ -173,15 +161,13 @@ Result<void> ReconnectingConnection::confirm_membership(const std::stop_token* s
 }
 
 Result<void> ReconnectingConnection::ensure_connected(const std::stop_token* stop_token,
-                                                      Scope scope) {
-  if (scope.needs_data && !has_data_members_) connected_partitions_ = {};
+                                                      PartitionSet partitions) {
   while (!pool_context_.is_fenced && has_original_pool()) {
-    const PartitionSet partitions = scope.partitions - connected_partitions_;
-    if (partitions.empty()) break;
-    TRY(reconnect(*pool_connection_, stop_token, {partitions, scope.needs_data}));
-    has_data_members_ = scope.needs_data;
-    connected_partitions_ = connected_partitions_ | partitions;
-    TRY(confirm_membership(stop_token, partitions));
+    const PartitionSet broken_partitions = partitions - connected_partitions_;
+    if (broken_partitions.empty()) break;
+    TRY(reconnect(*pool_connection_, stop_token, broken_partitions));
+    connected_partitions_ = connected_partitions_ | broken_partitions;
+    TRY(confirm_membership(stop_token, broken_partitions));
   }
   if (!has_original_pool()) return identity_.get_error();
   if (pool_context_.is_fenced)
@@ -189,38 +175,26 @@ Result<void> ReconnectingConnection::ensure_connected(const std::stop_token* sto
   return {};
 }
 
-Result<void> ReconnectingConnection::resolve_abandoned_writes(bool needs_data) {
-  if (is_recovering_ || !has_abandoned_writes()) return {};
-  return run_without_recovery([&]() -> Result<void> {
-    const auto is_stopped = [this] { return is_stop_requested(); };
-    TRY(abandoned_writes_.run_tasks(is_stopped, *this));
-    if (!needs_data && !std::ranges::all_of(pool_context_.pool->get_server_statuses(),
-                                            &ServerStatus::is_connected)) {
-      return {};
-    }
-    return pool_context_.abandoned_data_writes->run_tasks(is_stopped, *this);
-  });
+Result<void> ReconnectingConnection::resolve_abandoned_writes() {
+  if (is_recovering_ || abandoned_writes_.is_empty()) return {};
+  return run_without_recovery(
+      [&] { return abandoned_writes_.run_tasks([this] { return is_stop_requested(); }, *this); });
 }
 
-Result<void> ReconnectingConnection::ensure_ready(Scope scope) {
-  TRY(ensure_connected(stop_token_, scope));
-  TRY(resolve_abandoned_writes(scope.needs_data));
-  return ensure_connected(stop_token_, scope);  // A task may have reconnected it.
+Result<void> ReconnectingConnection::ensure_ready(PartitionSet partitions) {
+  TRY(ensure_connected(stop_token_, partitions));
+  TRY(resolve_abandoned_writes());
+  return ensure_connected(stop_token_, partitions);  // A task may have reconnected it.
 }
 
 // The deferred task takes over the broken connection, and this object gets a new one. So any thread
 // can run the task, even while another uses this object.
-void ReconnectingConnection::abandon_connection(Scope scope) {
-  const std::shared_ptr<PoolConnection> pool_connection =
-      std::exchange(pool_connection_, create_pool_connection());
+void ReconnectingConnection::abandon_connection(PartitionSet partitions) {
+  const std::shared_ptr<PoolConnection> pool_connection = std::exchange(
+      pool_connection_, pool_context_.pool->create_connection(pool_context_.incarnation));
   connected_partitions_ = {};
-  const auto reconnect_all = [pool_connection, scope](ReconnectingConnection& connection) {
-    return connection.reconnect(*pool_connection, connection.stop_token_, scope);
-  };
-  abandoned_writes_.add_task([=](ReconnectingConnection& connection) -> Result<void> {
-    TRY(connection.reconnect(*pool_connection, connection.stop_token_, {scope.partitions}));
-    if (scope.needs_data) connection.pool_context_.abandoned_data_writes->add_task(reconnect_all);
-    return {};
+  abandoned_writes_.add_task([=](ReconnectingConnection& connection) {
+    return connection.reconnect(*pool_connection, connection.stop_token_, partitions);
   });
 }
 
@@ -232,26 +206,26 @@ void ReconnectingConnection::abandon_commit(WorkerIndex worker) {
 }
 
 Result<size_t> ReconnectingConnection::execute(std::span<PoolOperation> batch) {
-  const Scope scope = find_scope(batch);
-  if (scope.needs_data || !is_ready(scope.partitions)) TRY(ensure_ready(scope));
-  return send_batch(batch, stop_token_, scope.partitions);
+  const PartitionSet partitions = get_layout().find_partitions(batch);
+  if (!is_ready(partitions)) TRY(ensure_ready(partitions));
+  return send_batch(batch, stop_token_, partitions);
 }
 
 Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> batch) {
-  const Scope scope = find_scope(batch);
-  if (scope.needs_data || !is_ready(scope.partitions)) TRY(ensure_ready(scope));
-  auto result = send_batch(batch, nullptr, scope.partitions);
+  const PartitionSet partitions = get_layout().find_partitions(batch);
+  if (!is_ready(partitions)) TRY(ensure_ready(partitions));
+  auto result = send_batch(batch, nullptr, partitions);
   // A remote pool validates the ranges and the size of a request before it sends any part.
-  if (result || (is_remote() && scope.partitions.size() <= 1 &&
+  if (result || (is_remote() && partitions.size() <= 1 &&
                  (result.error().code == EFAULT || result.error().code == E2BIG))) {
     return result;
   }
   // A replica refuses a request as a whole, but the requests to other members may still run.
   const Result<void> reconnection = is_broken(result) || is_corruption(result)
-                                        ? ensure_connected(nullptr, scope)
+                                        ? ensure_connected(nullptr, partitions)
                                         : tl::make_unexpected(result.error());
   if (reconnection) return result;
-  if (is_remote()) abandon_connection(scope);
+  if (is_remote()) abandon_connection(partitions);
   const bool is_unreachable = reconnection.error().code == ETIMEDOUT;
   // After ETIMEDOUT the server may become reachable again, and the deferred task then resolves the
   // write. After any other error this host cannot resolve it, so the incarnation ends, and its

@@ -7,10 +7,7 @@
 //    write is abandoned. No connection of the process, in any incarnation, starts another batch
 //    before the write is resolved: it can no longer run, and its transaction has left no write
 //    intent. Otherwise the network or a helper could commit it after a later call.
-// 5. On a striped pool, 4 needs only member 0, which has every commit. A late write on another
-//    member can only reach blocks of a worker's reservation. Until resolve_data_writes() succeeds,
-//    the process accesses no block, takes none out of a reservation, and releases no worker.
-// 6. On a partitioned pool, 1 and 2 apply to each partition separately, with its copy of the host
+// 5. On a partitioned pool, 1 and 2 apply to each partition separately, with its copy of the host
 //    record. A batch waits only for the partitions that it accesses.
 //
 // ETIMEDOUT means that the timeout or an abort has ended a wait for the server.
@@ -51,8 +48,6 @@ struct PoolContext {
   const std::shared_ptr<PoolIdentity> identity;
   // The tasks that resolve abandoned writes. All incarnations share them.
   const std::shared_ptr<DeferredTasks<ReconnectingConnection&>> abandoned_writes;
-  // What remains of them on the data members of a striped pool (invariant 5).
-  const std::shared_ptr<DeferredTasks<ReconnectingConnection&>> abandoned_data_writes;
   std::atomic<bool> is_fenced = false;
   // Set by an operation that has found the host record expired and renews the lease itself. The
   // heartbeat would then see a live record, and miss that reclaimers may have ignored the hazard
@@ -69,14 +64,12 @@ Result<std::unique_ptr<PoolContext>> attach_pool(std::shared_ptr<Pool> pool,
 // Used by one thread at a time.
 class ReconnectingConnection final : public PoolReader {
  public:
-  // With `is_metadata_only`, it uses Pool::create_metadata_connection().
-  explicit ReconnectingConnection(PoolContext& pool_context, bool is_metadata_only = false);
+  explicit ReconnectingConnection(PoolContext& pool_context);
 
   PoolContext& get_pool_context() const { return pool_context_; }
   const Layout& get_layout() const { return pool_context_.layout; }
   bool is_remote() const { return pool_context_.metadata_cache != nullptr; }
   uint64_t generate_random();
-  Word get_version() const { return pool_connection_->get_version(); }
   // Null unless the pool is mapped.
   const PoolMemory* get_memory() const { return memory_; }
 
@@ -86,20 +79,14 @@ class ReconnectingConnection final : public PoolReader {
   // fail.
   bool is_ready(PartitionSet partitions = PartitionSet::make({})) const {
     return (partitions - connected_partitions_).empty() && !pool_context_.is_fenced &&
-           !has_abandoned_writes() && has_original_pool();
+           abandoned_writes_.is_empty() && has_original_pool();
   }
   // Reconnects and resolves the abandoned writes, as every batch does before it is sent.
   Result<void> ensure_ready(PartitionIndex partition) {
-    return ensure_ready({PartitionSet::make(partition)});
+    return ensure_ready(PartitionSet::make(partition));
   }
   // See PoolConnection::add_dependency().
   void add_dependency(PartitionSet partitions) { pool_connection_->add_dependency(partitions); }
-  bool has_abandoned_writes() const {
-    // In this order, since a task of the first queue adds one to the second.
-    return !abandoned_writes_.is_empty() || !pool_context_.abandoned_data_writes->is_empty();
-  }
-  // Waits until no abandoned write can run on any member (invariant 5).
-  Result<void> resolve_data_writes() { return resolve_abandoned_writes(/*needs_data=*/true); }
   // Exempts the batches of `function` from invariant 4.
   Result<void> run_without_recovery(const auto& function) {
     const bool was_recovering = std::exchange(is_recovering_, true);
@@ -149,37 +136,24 @@ class ReconnectingConnection final : public PoolReader {
   }
 
  private:
-  // What a batch accesses.
-  struct Scope {
-    PartitionSet partitions;
-    bool needs_data = false;  // The data members of a striped pool.
-  };
-
-  Scope find_scope(std::span<const PoolOperation> batch) const {
-    return {get_layout().find_partitions(batch),
-            is_remote() && pool_connection_->needs_data_members(batch)};
-  }
-  Result<void> ensure_ready(Scope scope);
+  Result<void> ensure_ready(PartitionSet partitions);
   // In these, `*stop_token` ends a wait with EINTR, and an abort with ETIMEDOUT. It may be null.
   auto run_wait(const std::stop_token* stop_token, const auto& wait);
-  Result<void> ensure_connected(const std::stop_token* stop_token, Scope scope);
+  Result<void> ensure_connected(const std::stop_token* stop_token, PartitionSet partitions);
   Result<void> reconnect(PoolConnection& pool_connection, const std::stop_token* stop_token,
-                         Scope scope);
+                         PartitionSet partitions);
   Result<void> confirm_membership(const std::stop_token* stop_token, PartitionSet partitions);
   Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token,
                             PartitionSet partitions);
-  Result<void> resolve_abandoned_writes(bool needs_data);
-  void abandon_connection(Scope scope);
-  std::unique_ptr<PoolConnection> create_pool_connection() const;
+  Result<void> resolve_abandoned_writes();
+  void abandon_connection(PartitionSet partitions);
 
   PoolContext& pool_context_;
   PoolIdentity& identity_;
   DeferredTasks<ReconnectingConnection&>& abandoned_writes_;
-  const bool is_metadata_only_;
   std::unique_ptr<PoolConnection> pool_connection_;
   const PoolMemory* memory_;
   PartitionSet connected_partitions_;
-  bool has_data_members_ = false;  // The latest reconnection has included them.
   bool is_recovering_ = false;
   PartitionIndex refreshed_partition_{};
   std::stop_token abort_token_;

@@ -36,7 +36,6 @@ TestClusterOptions make_cluster_options(const ExperimentOptions& options, const 
     arguments.push_back("--mount-option=" + option);
   return {.host_count = options.host_count,
           .server_count = options.server_count,
-          .is_partitioned = options.is_partitioned,
           .replica_count = options.replica_count,
           .size = std::to_string(options.pool_size),
           .extra_arguments = arguments,

@@ -12,7 +12,6 @@ struct ExperimentOptions {
   MountTransports transports;
   int host_count = 48;
   int server_count = 1;
-  bool is_partitioned = false;
   bool places_inodes_at_random = false;
   int replica_count = 1;
   double load = 1;  // A multiple of the peak load.

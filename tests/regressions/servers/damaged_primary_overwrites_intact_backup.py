@@ -10,12 +10,12 @@ import os
 import signal
 import time
 
-from replication_harness import read_file, run_test, write_file
+from replication_harness import read_file, read_partitions, run_test, write_partitions
 
 
 def test_damage(ring, is_control):
     content = os.urandom(2 << 20)
-    write_file(ring.mount_pool() + "/file", content)
+    write_partitions(ring.mount_pool(), content)
     ring.mounts[0][0].terminate()
     ring.mounts[0][0].wait(10)
     time.sleep(1)
@@ -35,7 +35,7 @@ def test_damage(ring, is_control):
     if not ring.start_servers():
         print(ring.run_command("promote", ring.url, "--force"))
         ring.wait_for_redundancy()
-    result = read_file(ring.mount_pool() + "/file")
+    result = read_partitions(ring.mount_pool(), content)
     if result != content and marker not in read_file(intact_path):
         print(ring.read_log("server2"))
         return f"the damaged file overwrote the intact copy; read gives {result!r:.60}"

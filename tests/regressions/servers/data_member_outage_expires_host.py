@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """NET16: the outage of a member other than 0 expires no host.
 
-Member 1 of a striped pool is restarted once, and later stopped. While a lock holder's read waits
+Member 1 of a partitioned pool is restarted once, and later stopped. While a lock holder's read waits
 for it, that host's connections to member 0 are reset for 0.5 s. The lease is 3 s. Expected: the
 host keeps its flock. With --control, the earlier restart is left out.
 """
@@ -14,29 +14,8 @@ from servers_harness import read_file, run_test, wait_until, write_file
 
 
 def test(network, is_control):
-    network.run_local_command(
-        "mkfs",
-        network.get_pool_path("a"),
-        "--size",
-        "128M",
-        "--servers",
-        "2",
-        "--max-hosts",
-        "8",
-        "--lease",
-        "3s",
-    )
+    network.make_partitions(["a", "b"], "--size", "128M", "--max-hosts", "8", "--lease", "3s")
     network.start_single_server("a")
-    time.sleep(0.5)
-    network.run_command(
-        "b",
-        "mkfs",
-        network.get_pool_path("b"),
-        "--member",
-        "1",
-        "--of",
-        "tcp://" + network.get_endpoint("a"),
-    )
     network.start_single_server("b")
     time.sleep(0.5)
     url = f"tcp://{network.get_endpoint('a')},{network.get_endpoint('b')}"

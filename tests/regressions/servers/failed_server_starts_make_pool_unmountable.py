@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """NET12: a pool survives any number of failed starts of a server.
 
-Member 1 of a striped pool is started 130 times with a --metrics-listen port that is in use, and
-then correctly. Expected: a new mount reads an earlier file. With --control, 3 starts fail.
+Member 1 of a partitioned pool is started 130 times with a --metrics-listen port that is in use,
+and then correctly. Expected: a new mount reads an earlier file. With --control, 3 starts fail.
 """
 import os
 
@@ -15,13 +15,10 @@ def test(network, is_control):
         network.start_single_server(node)
         assert wait_until(lambda: "listening on" in network.read_log(node), 30)
 
-    network.run_local_command(
-        "mkfs", network.get_pool_path("a"), "--size", "64M", "--servers", "2", "--max-hosts", "8"
-    )
+    network.make_partitions(["a", "b"], "--size", "64M", "--max-hosts", "8")
     start_server("a")
     first_url, endpoint = "tcp://" + network.get_endpoint("a"), network.get_endpoint("b")
     pool_path, url = network.get_pool_path("b"), f"{first_url},{endpoint}"
-    network.run_command("b", "mkfs", pool_path, "--member", "1", "--of", first_url)
     start_server("b")
     content = os.urandom(1 << 20)
     write_file(network.mount_pool("host", url) + "/file", content)

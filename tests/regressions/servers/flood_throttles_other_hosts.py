@@ -3,7 +3,7 @@
 PUTs of another host by up to 0.5 s. Only the flooding host may be throttled. A GET is never
 throttled, so its latency shows how much of a delay the load of the machine explains.
 
-The pool is replicated and partitioned, or with --striped replicated and striped.
+The pool is replicated and partitioned.
 --control leaves the flood out.
 """
 import concurrent.futures
@@ -11,7 +11,6 @@ import http.client
 import itertools
 import json
 import statistics
-import sys
 import threading
 import time
 
@@ -82,5 +81,4 @@ def test(ring, is_control):
     return None
 
 
-partition_options = () if "--striped" in sys.argv else ("--partitions", "3")
-run_test(test, server_options=("--size", "1G", *partition_options))
+run_test(test, server_options=("--size", "1G"))

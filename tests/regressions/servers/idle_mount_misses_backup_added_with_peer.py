@@ -14,20 +14,8 @@ from servers_harness import read_file, run_test, write_file
 
 
 def test(network, is_control):
-    network.run_local_command(
-        "mkfs", network.get_pool_path("a0"), "--size", "128M", "--servers", "2", "--max-hosts", "8"
-    )
+    network.make_partitions(["a0", "a1"], "--size", "128M", "--max-hosts", "8")
     network.start_single_server("a0")
-    time.sleep(0.5)
-    network.run_command(
-        "a1",
-        "mkfs",
-        network.get_pool_path("a1"),
-        "--member",
-        "1",
-        "--of",
-        "tcp://" + network.get_endpoint("a0"),
-    )
     network.start_single_server("a1")
     network.start_arbiter("arbiter")
     time.sleep(0.5)

@@ -12,16 +12,13 @@ class PeerLayout(Ring):
     def start_members(self, replicated_members):
         arbiter = f"127.0.0.1:{find_port_pair()}"
         self.servers["arbiter"] = self.start_process("arbiter", "arbiter", "--listen", arbiter)
+        options = ("--size", "192M", "--partitions", "2", "--max-hosts", "8")
+        result = self.run_command("mkfs", self.directory + "/pool", *options)
+        assert result.returncode == 0, result.stderr
+        os.rename(self.directory + "/pool", self.get_pool_path(0))
         member_urls = []
         for index in range(2):
             path, port = self.get_pool_path(index), find_port_pair()
-            options = (
-                ("--member", "1", "--of", "tcp://" + member_urls[0])
-                if index
-                else ("--size", "192M", "--servers", "2", "--max-hosts", "8")
-            )
-            result = self.run_command("mkfs", path, *options)
-            assert result.returncode == 0, result.stderr
             addresses = [f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"]
             copy_count = 2 if index in replicated_members else 1
             for copy in range(copy_count):

@@ -19,7 +19,7 @@ BLOCK_SIZE = 4096
 WORD_SIZE = 16
 BLOCKS_PER_WORD = 32
 BITMAP_ALIGNMENT = 256
-STRIPE_GEOMETRY_OFFSET = 240  # Of `region` in the superblock's StripeGeometry.
+BLOCK_COUNT_OFFSET = 448  # Of `data_block_count` in the superblock's PartitionGeometry.
 
 
 def append_until_full(path):
@@ -36,21 +36,20 @@ def append_until_full(path):
 
 
 def compute_block_masks(ring, content):
-    """Returns, for each word of the data bitmap, the bits of the blocks that hold `content`."""
+    """Returns, for each word of member 0's data bitmap, the bits of the blocks with `content`."""
     members = [read_file(ring.get_pool_path(index)) for index in range(len(ring.machines))]
-    heap_offset, heap_size, stripe_size = struct.unpack_from(
-        "<QQI", members[0], STRIPE_GEOMETRY_OFFSET
-    )
-    masks = [0] * (heap_size // BLOCK_SIZE // BLOCKS_PER_WORD)
+    (block_count,) = struct.unpack_from("<Q", members[0], BLOCK_COUNT_OFFSET)
+    heap_offset = len(members[0]) - (block_count + 1) * BLOCK_SIZE  # The trailer's page follows.
+    masks = [0] * (block_count // BLOCKS_PER_WORD)
     blocks_by_prefix = collections.defaultdict(list)
-    for block in range(len(masks) * BLOCKS_PER_WORD):
-        stripe, offset = divmod(block * BLOCK_SIZE, stripe_size)
-        row, member = divmod(stripe, len(members))
-        offset += (BLOCK_SIZE if member else heap_offset) + row * stripe_size
+    for block in range(block_count * len(members)):
+        member, index = divmod(block, block_count)
+        offset = heap_offset + index * BLOCK_SIZE
         blocks_by_prefix[members[member][offset:offset + 16]].append(block)
     for start in range(0, len(content), BLOCK_SIZE):
         blocks = blocks_by_prefix[content[start:start + 16]]
-        if len(blocks) == 1:  # A free block may hold a second copy of the bytes.
+        # A free block may hold a second copy of the bytes.
+        if len(blocks) == 1 and blocks[0] < block_count:
             masks[blocks[0] // BLOCKS_PER_WORD] |= 1 << blocks[0] % BLOCKS_PER_WORD
     return masks
 

@@ -1,4 +1,8 @@
-"""Runs a ring of `poolfs serve --machines` processes on loopback, and mounts of their pool."""
+"""Runs a ring of `poolfs serve --machines` processes on loopback, and mounts of their pool.
+
+The pool has one partition for each machine, so machine K has the primary of member K in `poolK`,
+and the backup of the previous member in `poolK.1`.
+"""
 import json
 import os
 import random
@@ -62,6 +66,8 @@ class Ring:
             "--this-machine",
             self.machines[index],
             *(() if "--size" in self.server_options else ("--size", "192M")),
+            "--partitions",
+            str(len(self.machines)),
             "--max-hosts",
             "8",
             "--threads",
@@ -80,11 +86,12 @@ class Ring:
         deadline = time.monotonic() + timeout
         while time.monotonic() < deadline:
             try:
-                members = json.loads(self.run_command("status", self.url, "--json").stdout)[
-                    "members"
-                ]
-                if len(members) == len(self.machines) and all(
-                    member["is_redundant"] for member in members
+                status = self.run_command("status", self.url, "--json")
+                members = json.loads(status.stdout)["members"]
+                if (
+                    len(members) == len(self.machines)
+                    and all(member["is_redundant"] for member in members)
+                    and "not formatted" not in status.stderr
                 ):
                     return True
             except (ValueError, KeyError):
@@ -139,6 +146,18 @@ def read_file(path):
 def write_file(path, content):
     with open(path, "wb") as file:
         file.write(content)
+
+
+def write_partitions(mount_point, content):
+    """Writes one file to each of three partitions: names of two hexadecimal digits rotate."""
+    for index in range(3):
+        write_file(f"{mount_point}/{index:02x}", content)
+
+
+def read_partitions(mount_point, expected):
+    """Returns `expected` if each file of write_partitions() has it, or else the first result."""
+    results = (read_file(f"{mount_point}/{index:02x}") for index in range(3))
+    return next((result for result in results if result != expected), expected)
 
 
 def run_test(test, machine_count=3, server_options=()):

@@ -11,7 +11,7 @@ import mmap
 import os
 import signal
 
-from replication_harness import read_file, run_test, write_file
+from replication_harness import read_partitions, run_test, write_partitions
 from servers_harness import wait_until
 
 
@@ -32,7 +32,7 @@ def test(ring, is_control):
         return ring.wait_for_redundancy(2)
 
     content = os.urandom(2 << 20)
-    write_file(ring.mount_pool() + "/file", content)
+    write_partitions(ring.mount_pool(), content)
     ring.mounts[0][0].terminate()
     ring.mounts[0][0].wait(30)
     assert ring.wait_for_redundancy(40)
@@ -52,7 +52,7 @@ def test(ring, is_control):
         ring.start_server(index)
     assert wait_until(lambda: count_running_replicas() == 2 * len(ring.machines), 60)
     assert wait_until(restore_service, 60), ring.read_log("server1")
-    if (result := read_file(ring.mount_pool() + "/file")) != content:
+    if (result := read_partitions(ring.mount_pool(), content)) != content:
         return f"the damaged file overwrote the intact copy; the read gives {result!r:.60}"
 
 

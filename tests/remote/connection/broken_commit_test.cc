@@ -10,7 +10,7 @@
 #include "fs/mount_support.h"
 #include "remote/fault_proxy.h"
 #include "remote/file_system_fixture.h"
-#include "remote/striped_servers.h"
+#include "remote/member_servers.h"
 #include "support/commands.h"
 #include "support/test_pool.h"
 
@@ -26,7 +26,8 @@ using DirectoryState = std::map<std::string, std::string>;
 struct Operation {
   const char* name;
   Result<void> (*run)(const TestHost& host);
-  // If set, the pool is striped, and this member is the fixture's server behind the proxy.
+  // If set, the pool is partitioned, and this member has the directory. It is the fixture's server
+  // behind the proxy.
   std::optional<uint32_t> member_index{};
   bool is_in_cache_tree = false;
 };
@@ -75,8 +76,7 @@ const std::array kCacheTreeOperations{
               .is_in_cache_tree = true},
 };
 
-// Writes to every member of a striped pool.
-Result<void> append_stripes(const TestHost& host) {
+Result<void> append_blocks(const TestHost& host) {
   File file = TRY(host.open("d/a", O_WRONLY));
   return discard_value(append_string(file, generate_content(3, 30'000)));
 }
@@ -88,7 +88,7 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
   void SetUp() override {
     spdlog::set_level(spdlog::level::err);
     if (const auto index = GetParam().member_index) {
-      members_.emplace().stop_server(*index);
+      members_.emplace("d", *index).stop_server(*index);
       serve_pool(members_->get_path(*index));
     } else {
       create_pool({.size = uint64_t{6} << 20, .max_hosts = 4});
@@ -166,9 +166,7 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
         fault = {.kind = kind, .batch_index = fault.batch_index + 1};
       }
     }
-    // A member that has only data may get a single batch of three operations.
-    const size_t min_cut_count = GetParam().member_index.value_or(0) == 0 ? 10 : 6;
-    EXPECT_GE(injected_count, kind == FaultKind::kLoseReply ? 2 : min_cut_count);
+    EXPECT_GE(injected_count, kind == FaultKind::kLoseReply ? 2 : 10);
     fmt::print("injected {} faults\n", injected_count);
   }
 
@@ -238,8 +236,7 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
       const FaultStatus status = proxy_->get_fault_status();
       EXPECT_TRUE(result || (result.error().is_outage && status == FaultStatus::kInjected));
       if (status != FaultStatus::kInjected) return status;
-      EXPECT_EQ(get_errno(host->get_space_usage({})),
-                GetParam().member_index.value_or(0) == 0 ? EIO : 0);
+      EXPECT_EQ(get_errno(host->get_space_usage({})), EIO);
 
       proxy_->set_link_state(LinkState::kConnected);
       wait_for_reconnection(host);
@@ -250,7 +247,11 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
       EXPECT_THAT(state, AnyOf(result ? state_after_ : state_before_, state_after_));
       if (!result) states_after_timeouts_.insert(state);
 
-      if (kind == FaultKind::kDelayRequest && !run_early_step) expect_no_late_write();
+      if (kind == FaultKind::kDelayRequest && !run_early_step) {
+        // The later call may need another member, and then leaves a batch of only reads
+        // deliverable.
+        members_ ? static_cast<void>(proxy_->deliver_delayed_bytes()) : expect_no_late_write();
+      }
       expect_consistent_pool(
           observed_pool_);  // This helps every transaction that has left a write intent.
       EXPECT_OK(host->run_maintenance());
@@ -277,7 +278,7 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     EXPECT_THAT(read_state(), AnyOf(state_before_, state_after_));
   }
 
-  std::optional<StripedServers> members_;
+  std::optional<MemberServers> members_;
   std::unique_ptr<FaultProxy> proxy_;
   std::shared_ptr<Pool> observed_pool_;  // Without the proxy.
   TestHost observer_;
@@ -318,12 +319,7 @@ TEST_P(BrokenCommitTest, LateBytesAfterHostRestart) {
 TEST_P(BrokenCommitTest, PrefixOfAKilledHost) {
   sweep_cut_points(FaultKind::kExecutePrefix,
                    [this](const Fault& fault) { return run_killed_host(fault); });
-  if (GetParam().member_index.value_or(0) == 0) {
-    EXPECT_EQ(states_after_kills_.size(), 2) << "the cuts must lie on both sides of the commit";
-  } else {
-    EXPECT_THAT(states_after_kills_, testing::ElementsAre(state_before_))
-        << "data precedes its commit";
-  }
+  EXPECT_EQ(states_after_kills_.size(), 2) << "the cuts must lie on both sides of the commit";
 }
 
 INSTANTIATE_TEST_SUITE_P(, BrokenCommitTest, testing::ValuesIn(kOperations),
@@ -332,10 +328,10 @@ INSTANTIATE_TEST_SUITE_P(, BrokenCommitTest, testing::ValuesIn(kOperations),
 INSTANTIATE_TEST_SUITE_P(CacheTree, BrokenCommitTest, testing::ValuesIn(kCacheTreeOperations),
                          testing::PrintToStringParamName());
 
-INSTANTIATE_TEST_SUITE_P(Striped, BrokenCommitTest,
-                         testing::Values(Operation{"Member0", append_stripes, 0},
-                                         Operation{"Member1", append_stripes, 1},
-                                         Operation{"Member2", append_stripes, 2}),
+INSTANTIATE_TEST_SUITE_P(Partitioned, BrokenCommitTest,
+                         testing::Values(Operation{"Member0", append_blocks, 0},
+                                         Operation{"Member1", append_blocks, 1},
+                                         Operation{"Member2", append_blocks, 2}),
                          testing::PrintToStringParamName());
 
 class TimedOutCommitTest : public BrokenCommitTest {};
@@ -347,12 +343,12 @@ TEST_P(TimedOutCommitTest, BytesArriveAfterALaterCall) {
 
 TEST_P(TimedOutCommitTest, PrefixHasExecuted) {
   sweep_timed_out_call(FaultKind::kExecutePrefix);
-  EXPECT_EQ(states_after_timeouts_.size(), GetParam().member_index.value_or(0) == 0 ? 2 : 1);
+  EXPECT_EQ(states_after_timeouts_.size(), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(, TimedOutCommitTest,
                          testing::Values(kOperations[0], kOperations[1], kOperations[2],
-                                         Operation{"Member1", append_stripes, 1}),
+                                         Operation{"Member1", append_blocks, 1}),
                          testing::PrintToStringParamName());
 
 // Cases that do not depend on the operation.

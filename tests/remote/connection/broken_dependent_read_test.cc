@@ -4,13 +4,13 @@
 
 #include "remote/fault_proxy.h"
 #include "remote/file_system_fixture.h"
-#include "remote/striped_servers.h"
+#include "remote/member_servers.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
 namespace {
 
-// The parameter is true for member 0 of a striped pool.
+// The parameter is true for member 0 of a partitioned pool.
 class BrokenDependentReadTest : public FileSystemFixture, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
@@ -31,17 +31,23 @@ class BrokenDependentReadTest : public FileSystemFixture, public testing::WithPa
     return members_ ? members_->make_url(0, url) : url;
   }
 
+  // The path is on the member behind the proxy.
+  std::string make_path(const std::string& name) const {
+    return "d/" +
+           (members_ ? members_->find_name(REQUIRE(writer_.find_inode("d")), name, 0) : name);
+  }
+
   void publish_file(const std::string& path) {
     content_ = generate_content(++publish_count_, 10'000);
-    REQUIRE(writer_.write_file("d/tmp", content_));
-    REQUIRE(writer_.rename("d/tmp", path));
+    REQUIRE(writer_.write_file(make_path("tmp"), content_));
+    REQUIRE(writer_.rename(make_path("tmp"), path));
     REQUIRE(writer_->reclaim_space());
   }
 
   void sweep_cut_points(FaultKind kind, bool should_restart_server = false) {
     Fault fault{.kind = kind, .needs_dependent_read = true};
     for (; !HasFailure(); ++fault.cut_index) {
-      const std::string path = fmt::format("d/{}", fault.cut_index);
+      const std::string path = make_path(std::to_string(fault.cut_index));
       publish_file(path);
       REQUIRE(reader_->lookup_path({}, "d"));
       fault.on_injection = [&] {
@@ -60,7 +66,7 @@ class BrokenDependentReadTest : public FileSystemFixture, public testing::WithPa
     EXPECT_GE(fault.cut_index, kind == FaultKind::kLoseReply ? 2 : 30);
   }
 
-  std::optional<StripedServers> members_;
+  std::optional<MemberServers> members_;
   std::optional<FaultProxy> proxy_;
   TestHost writer_;
   TestHost reader_;
@@ -77,7 +83,7 @@ TEST_P(BrokenDependentReadTest, ReplyIsLostInAServerRestart) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, BrokenDependentReadTest, testing::Bool(), [](const auto& instance) {
-  return instance.param ? "Striped" : "Single";
+  return instance.param ? "Partitioned" : "Single";
 });
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "replication_simulation/simulator/server_machine.h"
 
-#include "pool/striped/striped_member.h"
+#include "pool/partitioned/member_connection.h"
 #include "replication_simulation/simulator/simulated_driver.h"
 #include "server/session/host_session.h"
 

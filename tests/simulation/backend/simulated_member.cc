@@ -1,7 +1,6 @@
 // A SimulatedServer as one process sees it: the counterpart of RemotePool.
 #include "pool/integrity/batch_history.h"
 #include "pool/partitioned/partitioned_pool.h"
-#include "pool/striped/striped_pool.h"
 #include "simulation/backend/simulated_pool.h"
 
 namespace poolfs::simulation {
@@ -52,7 +51,7 @@ class SimulatedMember final : public Pool {
         const uint64_t distance = to_integer(offsets[index]) - to_integer(operation.offset);
         operation.offset = offsets[index];
         if (const Region range = operation.get_resolved_range();
-            server_.is_partition() && operation.is_dependent() && range.size != 0) {
+            operation.is_dependent() && range.size != 0) {
           operation.set_resolved_range({range.offset + distance, range.size});
         }
       }
@@ -65,7 +64,7 @@ class SimulatedMember final : public Pool {
 
     // The parts of a partitioned batch thus run in varying orders.
     void start_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) override {
-      if (server_.is_partition() && member_.simulator_.get_random().is_one_in(2))
+      if (member_.simulator_.get_random().is_one_in(2))
         started_result_ = execute(batch, stop_token);
     }
     Result<size_t> finish_batch(std::span<PoolOperation> batch,
@@ -117,10 +116,8 @@ std::shared_ptr<Pool> make_simulated_server_pool(Simulator& simulator, Process& 
   for (SimulatedServer& server : simulator.get_servers()) {
     members.push_back(std::make_shared<SimulatedMember>(simulator, process, server));
   }
-  if (const PartitionMap& map = simulator.get_options().partitions; map.partition_count != 0)
-    return make_partitioned_pool("simulated pool", map, std::move(members), process);
-  return make_striped_pool("simulated pool", simulator.get_options().stripes, std::move(members),
-                           process);
+  return make_partitioned_pool("simulated pool", simulator.get_options().partitions,
+                               std::move(members), process);
 }
 
 }  // namespace poolfs::simulation

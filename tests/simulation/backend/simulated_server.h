@@ -1,21 +1,20 @@
-// The memory servers of a striped or partitioned pool.
+// The memory servers of a partitioned pool.
 //
-// The simulator's memory has every byte at its logical offset, so that observers need not know of
-// stripes. The header pages and version words of the members follow.
+// The simulator's memory has every byte at its pool offset, so that observers need not know of
+// members. The header pages of the members follow.
 #pragma once
 
 #include <chrono>
 #include <vector>
 
+#include "pool/member_label.h"
 #include "pool/partitioned/partition_map.h"
-#include "pool/striped/striped_layout.h"
 
 namespace poolfs::simulation {
 
 class Process;
 class Simulator;
 
-uint64_t compute_striped_memory_size(const StripeGeometry& geometry);
 uint64_t compute_partitioned_memory_size(const PartitionMap& map);
 
 class SimulatedServer {
@@ -25,10 +24,7 @@ class SimulatedServer {
   void count_request() { ++request_count_; }
   uint64_t get_request_count() const { return request_count_; }
   uint32_t get_member_index() const { return member_index_; }
-  uint64_t get_size() const {
-    return is_partition() ? partitions_.member_size : geometry_.get_member_size(member_index_);
-  }
-  bool is_partition() const { return partitions_.partition_count != 0; }
+  uint64_t get_size() const { return partitions_.member_size; }
   // Converts an offset of this member to one of the simulator's memory.
   PoolOffset translate_offset(PoolOffset offset) const;
 
@@ -36,9 +32,6 @@ class SimulatedServer {
   uint64_t get_run_id() const { return run_id_; }
   uint64_t find_last_position(uint64_t run_id) const;
   uint64_t advance_position() { return ++get_run_word(run_id_).value; }
-
-  // Raises a stripe's version like a writer that has seen the current state of this member 0.
-  void mark_overwritten(PoolOffset logical_offset);
 
   // New batches and connections wait for `duration`.
   void pause_for(std::chrono::nanoseconds duration);
@@ -57,7 +50,6 @@ class SimulatedServer {
   std::span<std::byte> get_page(uint64_t offset) const;
 
   Simulator& simulator_;
-  const StripeGeometry& geometry_;
   const PartitionMap& partitions_;
   uint32_t member_index_;
   uint64_t run_id_ = 0;
@@ -65,8 +57,7 @@ class SimulatedServer {
   std::chrono::nanoseconds resume_time_{};
 };
 
-// Returns the real striped or partitioned pool over the simulator's servers, as `process` sees
-// them.
+// Returns the real partitioned pool over the simulator's servers, as `process` sees them.
 std::shared_ptr<Pool> make_simulated_server_pool(Simulator& simulator, Process& process);
 
 }  // namespace poolfs::simulation

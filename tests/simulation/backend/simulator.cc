@@ -7,7 +7,7 @@ Simulator::Simulator(std::span<std::byte> memory, SimulatorOptions options)
       options_(std::move(options)),
       random_(Random(options_.seed).generate()),
       scheduler_(random_.generate(), options_.scheduler) {
-  while (servers_.size() < options_.stripes.member_count + options_.partitions.partition_count) {
+  while (servers_.size() < options_.partitions.partition_count) {
     servers_.emplace_back(*this, servers_.size());
   }
   add_process("controller");

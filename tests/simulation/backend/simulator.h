@@ -28,10 +28,8 @@ struct SimulatorOptions {
   // A mapped pool offers its memory, as a real one does, so loads and commits bypass batches.
   // Each such access costs two signals.
   bool has_inline_access = false;
-  // Zero unless the pool is striped. It is then remote, and `disconnect_period` also causes faults
-  // of its servers.
-  StripeGeometry stripes{};
-  // The same for a partitioned pool.
+  // Zero unless the pool is partitioned. It is then remote, and `disconnect_period` also causes
+  // faults of its servers.
   PartitionMap partitions{};
   // One remote batch in this many breaks its connection. 0: none does.
   uint64_t disconnect_period = 0;
@@ -91,7 +89,7 @@ class Simulator {
 
   const SimulatorOptions& get_options() const { return options_; }
   std::span<std::byte> get_memory() const { return memory_; }
-  // Empty unless the pool is striped or partitioned.
+  // Empty unless the pool is partitioned.
   std::span<SimulatedServer> get_servers() { return servers_; }
   // Counts the dependent operations that were not skipped.
   uint64_t get_dependent_read_count() const { return dependent_read_count_; }

@@ -25,8 +25,7 @@ Superblock plan_pool(const ClusterOptions& cluster_options) {
 uint64_t compute_memory_size(const Superblock& superblock) {
   if (superblock.is_partitioned())
     return compute_partitioned_memory_size(superblock.compute_layout()->get_partition_map());
-  return superblock.is_striped() ? compute_striped_memory_size(superblock.label.geometry)
-                                 : to_integer(superblock.compute_layout()->get_end());
+  return to_integer(superblock.compute_layout()->get_end());
 }
 
 // Records whether an outage overlaps its lifetime.
@@ -75,12 +74,8 @@ Cluster::Cluster(ClusterOptions options)
       controller);
   if (!result) throw std::runtime_error("format_pool: " + describe_error(result.error()));
 
-  monitor_.emplace(
-      simulator_.get_memory(), options.should_poison,
-      [this](const HostRecord& record) { handle_host_record(record); },
-      [servers = simulator_.get_servers()](PoolOffset unit) {
-        if (!servers.empty()) servers.front().mark_overwritten(unit);
-      });
+  monitor_.emplace(simulator_.get_memory(), options.should_poison,
+                   [this](const HostRecord& record) { handle_host_record(record); });
   simulator_.set_cas_observer([this](PoolOffset offset, Word old_word, Word new_word) {
     report_error(monitor_->observe_cas(offset, old_word, new_word));
   });
@@ -94,7 +89,6 @@ Cluster::~Cluster() { simulator_.shut_down(); }
 SimulatorOptions Cluster::make_simulator_options(const ClusterOptions& cluster_options) {
   SimulatorOptions options = cluster_options.simulator;
   const Superblock superblock = plan_pool(cluster_options);
-  if (superblock.is_striped()) options.stripes = superblock.label.geometry;
   options.partitions = superblock.compute_layout()->get_partition_map();
   options.describe_offset = [this](PoolOffset offset) {
     return monitor_ ? monitor_->describe_offset(offset) : std::to_string(to_integer(offset));

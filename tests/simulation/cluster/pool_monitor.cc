@@ -53,12 +53,11 @@ std::array<UnitArray, 3> list_unit_arrays(const Layout& layout) {
 }  // namespace
 
 PoolMonitor::PoolMonitor(std::span<std::byte> memory, bool should_poison,
-                         HostObserver host_observer, PoisonObserver poison_observer)
+                         HostObserver host_observer)
     : memory_(memory),
       layout_(read_layout(memory)),
       should_poison_(should_poison),
-      host_observer_(std::move(host_observer)),
-      poison_observer_(std::move(poison_observer)) {}
+      host_observer_(std::move(host_observer)) {}
 
 Result<void> PoolMonitor::observe_cas(PoolOffset offset, Word old_word, Word new_word) {
   if (!word_hashes_.insert(combine_hashes({to_integer(offset), new_word.value, new_word.tag}))
@@ -230,7 +229,6 @@ void PoolMonitor::poison_units(Heap heap, uint64_t bitmap_index, uint64_t mask) 
           memory_.subspan(to_integer(array.start) + unit * array.unit_size, array.unit_size),
           kPoison);
     }
-    poison_observer_(layout_.get_unit(heap, unit));
   }
 }
 

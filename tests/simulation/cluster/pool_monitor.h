@@ -14,13 +14,11 @@ namespace poolfs::simulation {
 class PoolMonitor {
  public:
   using HostObserver = std::function<void(const HostRecord& record)>;
-  using PoisonObserver = std::function<void(PoolOffset unit)>;
 
   // `memory` is formatted. With `should_poison`, records and blocks are overwritten when they are
   // freed; without, a stale reference finds plausible content. `host_observer` receives each new
-  // value of a host record, and `poison_observer` each overwritten unit.
-  PoolMonitor(std::span<std::byte> memory, bool should_poison, HostObserver host_observer,
-              PoisonObserver poison_observer);
+  // value of a host record.
+  PoolMonitor(std::span<std::byte> memory, bool should_poison, HostObserver host_observer);
 
   // R1: no word holds the same 16 bytes twice.
   Result<void> observe_cas(PoolOffset offset, Word old_word, Word new_word);
@@ -42,7 +40,6 @@ class PoolMonitor {
   Layout layout_;
   bool should_poison_;
   HostObserver host_observer_;
-  PoisonObserver poison_observer_;
   std::unordered_set<uint64_t> word_hashes_;
 };
 

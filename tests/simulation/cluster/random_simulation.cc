@@ -40,11 +40,10 @@ Result<Statistics> run_random_simulation(uint64_t seed,
     options.simulator.is_remote = true;
     options.format.partition_count = random.choose_value({2, 2, 3, 4});
     options.format.places_inodes_at_random = random.is_one_in(2);
-    options.format.stripe_size = kBlockSize;
+    options.format.image_stripe_size = kBlockSize;
   } else if (options.simulator.is_remote && seed % 3 == 0) {
-    options.format.member_count = random.choose_value({2, 3, 4});
-    options.format.min_count_for_metadata_member = 4;
-    options.format.stripe_size = kBlockSize * random.choose_value({1, 1, 3});
+    options.format.partition_count = random.choose_value({2, 3, 4});
+    options.format.image_stripe_size = kBlockSize * random.choose_value({1, 1, 3});
   }
   Cluster cluster(std::move(options));
   const bool uses_paths = seed / kFirstPathSeed % 2 == 1;

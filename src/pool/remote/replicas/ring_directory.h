@@ -13,9 +13,9 @@ namespace poolfs {
 class RingDirectory {
  public:
   explicit RingDirectory(size_t machine_count)
-      : placements_(compute_ring_placement(machine_count)), machines_(machine_count) {}
+      : placements_(compute_ring_placement(machine_count, 1)), machines_(machine_count) {}
 
-  // Replaces the placement of a striped pool.
+  // Until this call, the pool has one member.
   void set_partition_count(size_t partition_count);
   // Ignores a replica that the placement does not have.
   void record_replica(uint32_t member_index, uint32_t file_index, const std::string& address);

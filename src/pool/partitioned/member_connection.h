@@ -1,27 +1,27 @@
-// A connection to one member of a striped or partitioned pool, and the checks that it is the right
-// member.
+// A connection to one member of a partitioned pool, and the checks that it is the right member.
 //
 // A member that was replaced by an older copy is consistent in itself, but not with the others.
-// Member 0 therefore holds a *high-water mark* for each other member, and each of those holds one
-// for member 0: the word {position, run ID} of the latest batch of the subject on which the holder
-// depends. In a partitioned pool, every member holds one for each other member.
+// Every member therefore holds a *high-water mark* for each other member: the word {position, run
+// ID} of the latest batch of the subject on which the holder depends.
 //
 // Invariants:
-// 1. A batch raises the high-water mark before it stores anything that depends on the subject: a
-//    commit depends on its data, and data depends on the batch that allocated its blocks.
+// 1. A batch raises the high-water mark before it stores anything that depends on the subject.
 // 2. The run ID of a high-water mark changes only by the CAS of verify_high_water_marks(),
 //    after the subject's history was found to contain the high-water mark.
 // 3. Raising fails if the run ID differs. So a commit that was delayed past a restart of the
 //    subject cannot publish data that the restart has lost.
 #pragma once
 
-#include "pool/striped/striped_layout.h"
+#include "pool/member_label.h"
 
 namespace poolfs {
 
 constexpr PoolOffset get_high_water_mark_address(uint32_t subject_index) {
   return PoolOffset{1024} + subject_index * sizeof(Word);
 }
+
+// True if the batch history `runs` of a subject has the batch that `high_water_mark` names.
+bool contains_batch(std::span<const Word> runs, const Word& high_water_mark);
 
 // Forwards to a connection, and remembers whether that needs reconnect().
 class MemberConnection {
@@ -68,16 +68,13 @@ struct HighWaterMarkPair {
 Result<void> verify_high_water_marks(std::span<MemberConnection> members,
                                      std::span<const HighWaterMarkPair> pairs,
                                      const std::stop_token& stop_token);
-// The same for all marks of a striped pool.
-Result<void> verify_all_high_water_marks(std::span<MemberConnection> members,
-                                         const std::stop_token& stop_token);
 
 // Makes `member` accept the other members in any state. No batch may write meanwhile.
 Result<void> clear_high_water_marks(const PoolMemory& member);
 
-// Does not validate the label. It is zero in a pool that is not striped.
+// Does not validate the label. It is zero in a pool with one member.
 Result<MemberLabel> fetch_label(Pool& member);
 // Reads the labels of `members`. Fails unless they are all members of one pool, in its order.
-Result<StripeGeometry> read_stripe_geometry(std::span<const std::shared_ptr<Pool>> members);
+Result<void> check_member_labels(std::span<const std::shared_ptr<Pool>> members);
 
 }  // namespace poolfs

@@ -3,7 +3,7 @@
 
 #include "format/superblock.h"
 #include "remote/file_system_fixture.h"
-#include "remote/striped_servers.h"
+#include "remote/member_servers.h"
 #include "support/commands.h"
 #include "support/test_pool.h"
 
@@ -13,7 +13,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr uint64_t kTotalSize = uint64_t{12} << 20;
-constexpr uint32_t kMemberCount = StripedServers::kMemberCount;
+constexpr uint32_t kMemberCount = MemberServers::kMemberCount;
 
 std::string get_open_error(const std::string& url) {
   const auto status = open_pool(url).and_then(read_pool_status);
@@ -77,7 +77,7 @@ class PartitionedMemberTest : public FileSystemFixture {
                                        kOffset, kSize, earlier_content, kOffset, kSize));
   }
 
-  StripedServers servers_{kTotalSize, /*is_partitioned=*/true};
+  MemberServers servers_{kTotalSize, /*is_partitioned=*/true};
 };
 
 TEST_F(PartitionedMemberTest, WrongListNamesItsCause) {
@@ -88,7 +88,7 @@ TEST_F(PartitionedMemberTest, WrongListNamesItsCause) {
   EXPECT_THAT(get_open_error(list_members({0})), HasSubstr("only member 0 of a pool on 3 servers"));
   EXPECT_THAT(get_open_error(servers_.get_path(1)), HasSubstr("only member 1 of a pool on 3"));
   for (const bool is_partitioned : {false, true}) {
-    const StripedServers other_pool(kTotalSize, is_partitioned);
+    const MemberServers other_pool(kTotalSize, is_partitioned);
     for (const uint32_t index : {0, 1}) {
       EXPECT_THAT(get_open_error(servers_.make_url(index, other_pool.get_address(index))),
                   HasSubstr("are members of different pools"));
@@ -166,7 +166,7 @@ TEST_F(PartitionedMemberTest, EachPollSendsOneBatchAndProtectsLocalWrites) {
   const auto count_all = [&] { return count_batches(0) + count_batches(1) + count_batches(2); };
   const uint64_t initial_count = count_all();
   for (uint32_t count = 1; count <= kMemberCount; ++count) {
-    REQUIRE(client.get_pool().poll_data_members({}));
+    REQUIRE(client.get_pool().poll_next_member({}));
     EXPECT_EQ(count_all(), initial_count + count);
   }
   restore_history(1, earlier_content);

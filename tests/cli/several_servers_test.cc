@@ -1,4 +1,4 @@
-// The commands on a pool that is striped over several servers.
+// The commands on the pool of `cluster up --servers`, and on one whose servers need a token.
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
@@ -10,7 +10,7 @@ namespace poolfs {
 namespace {
 
 using testing::HasSubstr;
-using StripedClusterTest = MountTest;
+using SeveralServersTest = MountTest;
 
 constexpr int kServerCount = 3;
 
@@ -20,7 +20,7 @@ void expect_error(const std::vector<std::string>& arguments, const std::string& 
   EXPECT_THAT(result.standard_error, HasSubstr(expected_message));
 }
 
-TEST_P(StripedClusterTest, DataSurvivesARestartOfEachServerAndOfTheCluster) {
+TEST_P(SeveralServersTest, DataSurvivesARestartOfEachServerAndOfTheCluster) {
   const TestCluster& cluster = start_cluster({.server_count = kServerCount});
   std::string content;
   for (int member_index = 0; member_index < kServerCount; ++member_index) {
@@ -38,21 +38,15 @@ TEST_P(StripedClusterTest, DataSurvivesARestartOfEachServerAndOfTheCluster) {
   EXPECT_TRUE(read_file(cluster.get_mount(0) / "file") == content);
 }
 
-TEST_P(StripedClusterTest, MemberZeroOfFiveHoldsNoFileData) {
-  const TestCluster& cluster = start_cluster({.server_count = 5});
-  const std::string content(3'000'000, 'x');
-  write_file(cluster.get_mount(0) / "file", content);
-  EXPECT_TRUE(read_file(cluster.get_mount(1) / "file") == content);
-  for (const std::string_view name : {"pool", "pool1", "pool2", "pool3", "pool4"}) {
-    const size_t offset = read_file(cluster.get_directory() / name).find(content.substr(0, 4096));
-    EXPECT_EQ(offset == std::string::npos, name == "pool") << name;
-  }
-}
-
-TEST_P(StripedClusterTest, FenceRevokesTheHostOnEveryServer) {
+TEST_P(SeveralServersTest, FenceRevokesTheHostOnEveryServer) {
   const TestCluster& cluster = start_cluster({.host_count = 1, .server_count = kServerCount});
   cluster.pause_host(0);
-  run_poolfs_checked({"fence", cluster.get_pool_location(), "0"});
+  const std::string host_index =
+      nlohmann::json::parse(run_poolfs_checked({"status", cluster.get_pool_location(), "--json"}))
+          .at("hosts")[0]
+          .at("index")
+          .dump();
+  run_poolfs_checked({"fence", cluster.get_pool_location(), host_index});
   const std::string status = run_poolfs_checked({"status", cluster.get_pool_location(), "--json"});
   EXPECT_TRUE(nlohmann::json::parse(status).at("hosts").empty());
   for (const char* log_name : {"server.log", "server1.log", "server2.log"}) {
@@ -60,19 +54,19 @@ TEST_P(StripedClusterTest, FenceRevokesTheHostOnEveryServer) {
   }
 }
 
-TEST(StripedMountHelperTest, PassesTheListOfServersAsOneArgument) {
+TEST(SeveralServersMountHelperTest, PassesTheListOfServersAsOneArgument) {
   EXPECT_THAT(run_shell_checked(R"("$1" tcp://a.invalid:1,b.invalid:2 /mnt/pool -f -o ro,nofail)",
                                 {get_source_directory() / "packaging/mount.poolfs"}),
               HasSubstr("'mount' 'tcp://a.invalid:1,b.invalid:2' '/mnt/pool' '--read-only'"));
 }
 
-POOLFS_INSTANTIATE_MOUNT_TEST_ON(StripedClusterTest, std::vector<MountTransports>(1, {"tcp"}));
+POOLFS_INSTANTIATE_MOUNT_TEST_ON(SeveralServersTest, std::vector<MountTransports>(1, {"tcp"}));
 
-TEST(StripedMkfsTest, MemberIsCreatedFromTheServerOfMemberZero) {
+TEST(SeveralServersMkfsTest, MembersAreServedWithAToken) {
   const TemporaryDirectory directory;
   const std::filesystem::path base = directory.get_path() / "base";
   const std::string token = directory.get_path() / "token";
-  const std::array paths{directory.get_path() / "member0", directory.get_path() / "member1"};
+  const std::array paths{directory.get_path() / "member", directory.get_path() / "member1"};
   create_directory(base);
   write_file(base / "tool", test::generate_content(1, 4 << 20));
   write_file(token, "0123456789abcdef");
@@ -80,11 +74,11 @@ TEST(StripedMkfsTest, MemberIsCreatedFromTheServerOfMemberZero) {
     return spawn_poolfs({"serve", path, "--listen=127.0.0.1:0", "--token-file", token});
   };
 
-  EXPECT_THAT(run_poolfs_checked({"mkfs", paths[0], "--size=64M", "--servers=2", "--base", base}),
-              HasSubstr("member 0 of 2"));
+  EXPECT_THAT(
+      run_poolfs_checked({"mkfs", paths[0], "--size=64M", "--partitions=2", "--base", base}),
+      HasSubstr("2 partitions of"));
   const auto first_server = serve_member(paths[0]);
   const std::string url = wait_for_server_url(*first_server);
-  run_poolfs_checked({"mkfs", paths[1], "--member=1", "--of", url, "--token-file", token});
   EXPECT_NEAR(file_size(paths[0]) + file_size(paths[1]), 64 << 20, 512 << 10);
   EXPECT_GT(file_size(paths[1]), 24 << 20);
 
@@ -94,24 +88,6 @@ TEST(StripedMkfsTest, MemberIsCreatedFromTheServerOfMemberZero) {
                   R"("$1" fsck "$2" --token-file <(cat "$3"))",
                   {get_poolfs_binary(), url + "," + wait_for_server_url(*second_server), token}),
               HasSubstr(": consistent"));
-}
-
-TEST(StripedMkfsTest, WrongArgumentsNameTheirCause) {
-  const TemporaryDirectory directory;
-  const std::string striped = directory.get_path() / "striped";
-  const std::string unstriped = directory.get_path() / "unstriped";
-  const std::string path = directory.get_path() / "member";
-  run_poolfs_checked({"mkfs", striped, "--size=16M", "--servers=2"});
-  run_poolfs_checked({"mkfs", unstriped, "--size=16M"});
-  expect_error({"mkfs", path, "--size=16M", "--servers=65"}, "not between 1 and 64");
-  expect_error({"mkfs", path, "--member=1"}, "--member requires --of");
-  expect_error({"mkfs", path, "--member=2", "--of", striped}, "--member is 1 to 1, not 2");
-  expect_error({"mkfs", path, "--member=1", "--of", striped, "--size=8M"},
-               "--member excludes --size");
-  expect_error({"mkfs", path, "--member=1", "--of", unstriped}, "the pool is not striped");
-  expect_error({"mkfs", unstriped, "--member=1", "--of", striped}, "use --force");
-  expect_error({"mkfs", striped, "--member=1", "--of", striped, "--force"}, "in use");
-  EXPECT_FALSE(std::filesystem::exists(path));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // Cache entries with more extents than an inode in the record heap can hold.
 #include "remote/file_system_fixture.h"
-#include "remote/striped_servers.h"
+#include "remote/member_servers.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
@@ -14,11 +14,13 @@ class FragmentedEntryTest : public FileSystemFixture {
 
   void SetUp() override { REQUIRE(host_.create_cache_tree("d")); }
 
-  static std::string get_path(int index) { return fmt::format("d/{}", index); }
+  // A name of this length is in the same partition as NAME.tmp.
+  static std::string get_name(int index) { return fmt::format("{:024}", index); }
+  static std::string get_path(int index) { return "d/" + get_name(index); }
 
   // Returns the content, in which holes separate the extents.
   std::string publish_by_rename(int index, size_t extent_count) const {
-    File file = REQUIRE(host_.open("d/tmp", O_WRONLY | O_CREAT | O_EXCL));
+    File file = REQUIRE(host_.open(get_path(index) + ".tmp", O_WRONLY | O_CREAT | O_EXCL));
     std::string content;
     for (size_t extent_index = 0; extent_index < extent_count; ++extent_index) {
       const std::string block = generate_content(extent_index, kBlockSize);
@@ -26,7 +28,7 @@ class FragmentedEntryTest : public FileSystemFixture {
       REQUIRE(write_string(file, content.size(), block));
       content += block;
     }
-    REQUIRE(host_.rename("d/tmp", get_path(index)));
+    REQUIRE(host_.rename(get_path(index) + ".tmp", get_path(index)));
     return content;
   }
 
@@ -48,7 +50,7 @@ class FragmentedEntryTest : public FileSystemFixture {
     std::vector<uint64_t> counts;
     for (int index = 0; index < kSampleCount; ++index) {
       const uint64_t initial_count = host->get_counter(Counter::kBatches);
-      REQUIRE(host->lookup({}, directory, std::to_string(index)));
+      REQUIRE(host->lookup({}, directory, get_name(index)));
       counts.push_back(host->get_counter(Counter::kBatches) - initial_count);
     }
     std::ranges::sort(counts);
@@ -59,7 +61,7 @@ class FragmentedEntryTest : public FileSystemFixture {
     expect_consistent_pool(REQUIRE(open_pool(servers_.get_url())));
   }
 
-  StripedServers servers_;
+  MemberServers servers_;
   TestHost host_ = join_host(servers_.get_url());
 };
 
@@ -105,7 +107,7 @@ TEST_F(FragmentedEntryInLargePoolTest, RemovedEntriesShareTheirReclamation) {
 }
 
 // The files grow in turn, so the blocks of each are in different bitmap words.
-TEST_F(FragmentedEntryInLargePoolTest, LargestSplitTreesAreReclaimedOnAFullPool) {
+TEST_F(FragmentedEntryInLargePoolTest, LargestRootsAreReclaimedOnAFullPool) {
   constexpr int kFileCount = 33;
   constexpr uint64_t kExtentCount = 64;
   const std::string block(kBlockSize, 'x');

@@ -1,12 +1,12 @@
-// The batches and bytes that the members of a striped pool receive for a publish and a fetch.
+// The batches and bytes that the members of a partitioned pool receive for a publish and a fetch.
 #include "remote/file_system_fixture.h"
-#include "remote/striped_servers.h"
+#include "remote/member_servers.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
 namespace {
 
-class StripedTrafficTest : public FileSystemFixture {
+class PartitionedTrafficTest : public FileSystemFixture {
  protected:
   static constexpr int kSampleCount = 41;
 
@@ -34,18 +34,22 @@ class StripedTrafficTest : public FileSystemFixture {
     return increases;
   }
 
-  StripedServers servers_{uint64_t{256} << 20};
+  MemberServers servers_{uint64_t{256} << 20};
   TestHost host_ = join_host(servers_.get_url());
   TestHost other_host_ = join_host(servers_.get_url());
   const std::string content_ = generate_content(1, 30'000);
 };
 
 // The other host replaces the file before each fetch, so every hint of it is stale.
-TEST_F(StripedTrafficTest, FetchAsksMemberZeroOnce) {
-  // Two of three blocks are on another member.
+TEST_F(PartitionedTrafficTest, FetchSendsOneBatch) {
   const std::string content = generate_content(1, kBlockSize);
   const auto counts = measure_increases(
-      [&] { return servers_.get_server(0).get_statistics().batch_count.load(); },
+      [&] {
+        uint64_t count = 0;
+        for (uint32_t index = 0; index < MemberServers::kMemberCount; ++index)
+          count += servers_.get_server(index).get_statistics().batch_count;
+        return count;
+      },
       [&](int) {
         publish_entry(other_host_, 0, content);
         REQUIRE(host_.get_attributes("d"));
@@ -59,11 +63,11 @@ TEST_F(StripedTrafficTest, FetchAsksMemberZeroOnce) {
 }
 
 // A change of the directory's mode makes the first attempt fail.
-TEST_F(StripedTrafficTest, RepeatedAttemptSendsNoContentAgain) {
+TEST_F(PartitionedTrafficTest, RepeatedAttemptSendsNoContentAgain) {
   const std::string content = generate_content(1, 300'000);
   const auto count_received_bytes = [&] {
     uint64_t count = 0;
-    for (uint32_t index = 0; index < StripedServers::kMemberCount; ++index) {
+    for (uint32_t index = 0; index < MemberServers::kMemberCount; ++index) {
       count += servers_.get_server(index).get_statistics().received_bytes;
     }
     return count;
@@ -80,7 +84,7 @@ TEST_F(StripedTrafficTest, RepeatedAttemptSendsNoContentAgain) {
 }
 
 // Neither the refills of the reservation nor the listing slots that the evictions free add a batch.
-TEST_F(StripedTrafficTest, PublishBesideEvictionsTakesTwoBatches) {
+TEST_F(PartitionedTrafficTest, PublishBesideEvictionsTakesTwoBatches) {
   constexpr int kEntryCount = 300;
   for (int index = 0; index < kEntryCount; ++index) publish_entry(host_, index, "content");
   const auto counts =
@@ -90,7 +94,7 @@ TEST_F(StripedTrafficTest, PublishBesideEvictionsTakesTwoBatches) {
                           REQUIRE(host_->run_maintenance());
                         },
                         [&](int index) { publish_entry(host_, kEntryCount + index, content_); });
-  EXPECT_EQ(counts[kSampleCount * 4 / 5], 2);
+  EXPECT_EQ(counts[kSampleCount * 4 / 5], 2) << testing::PrintToString(counts);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // The pool time of a partitioned pool, whose hosts and files have different homes.
 #include <deque>
 
-#include "remote/striped_servers.h"
+#include "remote/member_servers.h"
 #include "support/manual_environment.h"
 #include "support/result_assertions.h"
 #include "support/skewed_environment.h"
@@ -48,7 +48,7 @@ class PartitionedTimeTest : public testing::Test {
   }
 
   ManualEnvironment true_clock_;
-  StripedServers servers_{uint64_t{96} << 20, /*is_partitioned=*/true};
+  MemberServers servers_{uint64_t{96} << 20, /*is_partitioned=*/true};
   std::deque<Machine> machines_;
 };
 

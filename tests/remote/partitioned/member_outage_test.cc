@@ -1,7 +1,7 @@
-// The hosts of a striped pool while a member that holds only file data is unreachable.
+// The hosts of a partitioned pool while a member is unreachable.
 #include "remote/fault_proxy.h"
 #include "remote/file_system_fixture.h"
-#include "remote/striped_servers.h"
+#include "remote/member_servers.h"
 #include "support/test_pool.h"
 #include "txn/connection/reconnecting_connection.h"
 
@@ -14,11 +14,11 @@ const RemotePoolOptions kOptions{.stall_timeout = std::chrono::hours(1),
                                  .reconnect_timeout = std::chrono::milliseconds(1500)};
 
 TEST_F(MemberOutageTest, HeartbeatContinuesAfterAnAbandonedWrite) {
-  StripedServers servers;
+  MemberServers servers;
   const TestHost host = join_host(servers.get_url(), kOptions);
   const auto observer =
       REQUIRE(attach_pool(REQUIRE(open_pool(servers.get_url())), get_system_environment()));
-  ReconnectingConnection connection(*observer, /*is_metadata_only=*/true);
+  ReconnectingConnection connection(*observer);
   const auto read_heartbeat = [&] {
     Word heartbeat;
     REQUIRE(connection.read_bytes(observer->layout.get_heartbeat(HostIndex{host->get_host_index()}),
@@ -26,42 +26,27 @@ TEST_F(MemberOutageTest, HeartbeatContinuesAfterAnAbandonedWrite) {
     return heartbeat;
   };
   Word heartbeat = read_heartbeat();
-  File file = REQUIRE(host.open("file", O_WRONLY | O_CREAT));
+  const PartitionIndex home =
+      observer->layout.get_home_partition(HostIndex{host->get_host_index()});
+  const uint32_t member_index = (to_integer(home) + 1) % MemberServers::kMemberCount;
+  File file =
+      REQUIRE(host.open(servers.find_name(kRootInode, "file", member_index), O_WRONLY | O_CREAT));
 
-  servers.stop_server(2);
+  servers.stop_server(member_index);
   EXPECT_ERRNO(write_string(file, 0, generate_content(1, 30'000)), EIO);
-  // With a new run of member 0, the resolution of that write needs every member.
-  servers.stop_server(0);
-  servers.start_server(0);
   for (int count = 0; count < 3; ++count) {
     // The work after the heartbeat waits for the abandoned write.
     EXPECT_ERRNO(host->run_maintenance(), EIO);
     const Word previous_heartbeat = std::exchange(heartbeat, read_heartbeat());
     EXPECT_NE(heartbeat, previous_heartbeat);
   }
-  servers.start_server(2);
+  servers.start_server(member_index);
   wait_for_reconnection(host);
   EXPECT_OK(host->run_maintenance());
 }
 
-TEST_F(MemberOutageTest, MetadataCallsContinueAfterAnAbandonedWrite) {
-  StripedServers servers;
-  const TestHost host = join_host(servers.get_url(), kOptions);
-  File file = REQUIRE(host.open("file", O_WRONLY | O_CREAT));
-  const std::string content = generate_content(1, 30'000);
-  servers.stop_server(2);
-  EXPECT_ERRNO(write_string(file, 0, content), EIO);
-  EXPECT_EQ(REQUIRE(host.read_file("file")), "");
-  EXPECT_OK(host.write_file("empty", ""));
-  EXPECT_OK(host.rename("empty", "renamed"));
-  servers.start_server(2);
-  wait_for_reconnection(host);
-  EXPECT_OK(write_string(file, 0, content));
-  EXPECT_TRUE(REQUIRE(host.read_file("file")) == content);
-}
-
 TEST_F(MemberOutageTest, BlocksOfAnAbandonedWriteGetNoOtherOwner) {
-  const StripedServers servers;
+  const MemberServers servers("file", 1);
   FaultProxy proxy(servers.get_address(1));
   {
     const TestHost host = join_host(servers.make_url(1, proxy.get_url()), kOptions);

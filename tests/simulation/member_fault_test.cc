@@ -1,4 +1,5 @@
-// Pauses a host at every access of a transfer on a striped pool, and injects one fault meanwhile.
+// Pauses a host at every access of a transfer on a partitioned pool, and injects one fault
+// meanwhile.
 #include <gtest/gtest.h>
 
 #include <set>
@@ -16,7 +17,11 @@ using enum OperationKind;
 
 constexpr uint32_t kMemberCount = 3;
 
-// The blocks are on all members.
+// Names, inodes and blocks are on different members.
+Scenario make_scenario() {
+  return Scenario(true, 3, 1, 0, Scenario::kDefaultBucketCount, Partitioning::kRandom);
+}
+
 Scenario::Action prepare_write(Scenario& scenario) {
   return scenario.make_victim_action(make_transfer(kWrite, scenario.file_handle, 50,
                                                    {.source_offset = 2, .length = 5 * kBlockSize}));
@@ -32,7 +37,6 @@ void create_cache_tree(Scenario& scenario) {
                            make_operation(kCreateCacheTree, scenario.empty_directory));
 }
 
-// The blocks are on all members.
 Operation make_object_publication(const Scenario& scenario) {
   return {.kind = kPublishFile,
           .inode = scenario.empty_directory,
@@ -62,7 +66,7 @@ void explore_pause_points(const Scenario::Preparation& prepare,
                           const std::function<void(Scenario&)>& inject_fault) {
   uint64_t access_index = 0;
   for (bool is_stopped = true; is_stopped; access_index += kSamplingPeriod) {
-    Scenario scenario(true, kMemberCount);
+    Scenario scenario = make_scenario();
     create_cache_tree(scenario);
     scenario.cluster.get_simulator().set_clock_frozen(false);
     is_stopped =
@@ -76,8 +80,8 @@ void explore_pause_points(const Scenario::Preparation& prepare,
   EXPECT_GT(access_index, 10U);
 }
 
-TEST(StripedRaceTest, FirstReadUsesDependentReads) {
-  Scenario scenario(true, kMemberCount);
+TEST(MemberRaceTest, FirstReadUsesDependentReads) {
+  Scenario scenario = make_scenario();
   create_cache_tree(scenario);
   const Scenario::Action read_object = prepare_first_read(scenario);
   const uint64_t initial_count = scenario.cluster.get_simulator().get_dependent_read_count();
@@ -86,12 +90,11 @@ TEST(StripedRaceTest, FirstReadUsesDependentReads) {
   EXPECT_OK(scenario.finish_scenario());
 }
 
-TEST(StripedRaceTest, ReadAndReuseOfItsBlocks) {
+TEST(MemberRaceTest, ReadAndReuseOfItsBlocks) {
   explore_pause_points(prepare_read, [](Scenario&) {});
 }
 
-// The victim reads the content without asking member 0 again.
-TEST(StripedRaceTest, FirstReadAndReuseOfItsBlocks) {
+TEST(MemberRaceTest, FirstReadAndReuseOfItsBlocks) {
   const auto prepare_single_block_read = [](Scenario& scenario) {
     Operation publication = make_object_publication(scenario);
     publication.payload.length = kBlockSize;
@@ -111,14 +114,14 @@ TEST(StripedRaceTest, FirstReadAndReuseOfItsBlocks) {
   });
 }
 
-TEST(StripedRaceTest, WriteOfAKilledHost) {
+TEST(MemberRaceTest, WriteOfAKilledHost) {
   explore_pause_points(prepare_write, [](Scenario& scenario) {
     scenario.cluster.crash_host(scenario.victim_host, CrashKind::kKill);
     scenario.cluster.fence_records(nullptr, scenario.survivor_host.process);
   });
 }
 
-TEST(StripedRaceTest, WriteOfAFencedHost) {
+TEST(MemberRaceTest, WriteOfAFencedHost) {
   explore_pause_points(prepare_write, [](Scenario& scenario) {
     scenario.cluster.fence_records(&scenario.victim_host.process, scenario.survivor_host.process);
   });
@@ -146,7 +149,7 @@ class MemberFaultTest : public testing::TestWithParam<uint32_t> {
     bool is_stopped = true;
     for (uint64_t access_index = 0; is_stopped && !HasFailure(); access_index += kSamplingPeriod) {
       SCOPED_TRACE(fmt::format("pause before access {}", access_index));
-      Scenario scenario(true, kMemberCount);
+      Scenario scenario = make_scenario();
       create_cache_tree(scenario);
       Cluster& cluster = scenario.cluster;
       Process& victim = scenario.victim_host.process;

@@ -1,4 +1,4 @@
-#include "pool/striped/striped_member.h"
+#include "pool/partitioned/member_connection.h"
 
 #include <array>
 #include <vector>
@@ -7,6 +7,11 @@
 #include "pool/integrity/batch_history.h"
 
 namespace poolfs {
+
+bool contains_batch(std::span<const Word> runs, const Word& high_water_mark) {
+  const auto run = std::ranges::find(runs, high_water_mark.tag, &Word::tag);
+  return high_water_mark.tag == 0 || (run != runs.end() && run->value >= high_water_mark.value);
+}
 
 Result<MemberLabel> fetch_label(Pool& member) {
   const auto connection = member.create_connection(0);
@@ -25,15 +30,13 @@ namespace {
 
 Result<MemberLabel> read_label(Pool& member) {
   const MemberLabel label = TRY(fetch_label(member));
+  if (label.geometry.is_striped()) return make_striped_pool_error(member.get_location());
   if (!label.is_valid()) {
-    return make_error(EINVAL,
-                      "{}: not a member of a striped pool, or of a partitioned one; see --servers "
-                      "and --member of mkfs",
+    return make_error(EINVAL, "{}: not a member of a partitioned pool; see --partitions of mkfs",
                       member.get_location());
   }
   // A server keeps no history for a pool whose superblock it cannot decode.
-  if (member.get_latest_point().run_id == 0 ||
-      member.get_size() < label.geometry.get_member_size(label.member_index)) {
+  if (member.get_latest_point().run_id == 0 || member.get_size() < label.get_file_size()) {
     return make_corruption_error(
         "{}: the member is corrupt or truncated; see the log of its server", member.get_location());
   }
@@ -133,9 +136,7 @@ class HighWaterMarkVerifier {
   Result<void> check_high_water_mark(uint32_t holder_index, uint32_t subject_index) {
     MemberConnection& subject = members_[subject_index];
     const Word& high_water_mark = states_[holder_index].high_water_marks.at(subject_index);
-    const auto& runs = states_[subject_index].runs;
-    const auto* run = std::ranges::find(runs, high_water_mark.tag, &Word::tag);
-    if (high_water_mark.tag != 0 && (run == runs.end() || run->value < high_water_mark.value)) {
+    if (!contains_batch(states_[subject_index].runs, high_water_mark)) {
       return make_error(ESTALE,
                         "{}: member {} is an older copy or was created again: it lacks batch {}, "
                         "on which member {} ({}) depends; serve its latest file, or run `poolfs "
@@ -167,14 +168,6 @@ Result<void> verify_high_water_marks(std::span<MemberConnection> members,
   return {};
 }
 
-Result<void> verify_all_high_water_marks(std::span<MemberConnection> members,
-                                         const std::stop_token& stop_token) {
-  std::vector<HighWaterMarkPair> pairs;
-  for (uint32_t index = 1; index < members.size(); ++index)
-    pairs.insert(pairs.end(), {{0, index}, {index, 0}});
-  return verify_high_water_marks(members, pairs, stop_token);
-}
-
 Result<void> clear_high_water_marks(const PoolMemory& member) {
   for (uint32_t index = 0; index < kMaxMemberCount; ++index) {
     // The position stays, as evidence that the member has been in use.
@@ -185,7 +178,7 @@ Result<void> clear_high_water_marks(const PoolMemory& member) {
   return {};
 }
 
-Result<StripeGeometry> read_stripe_geometry(std::span<const std::shared_ptr<Pool>> members) {
+Result<void> check_member_labels(std::span<const std::shared_ptr<Pool>> members) {
   std::vector<MemberLabel> labels;
   std::array<const Pool*, kMaxMemberCount> members_by_label{};
   for (const auto& member : members) {
@@ -199,7 +192,7 @@ Result<StripeGeometry> read_stripe_geometry(std::span<const std::shared_ptr<Pool
                         member->get_location(), label.member_index);
     }
   }
-  const StripeGeometry& geometry = labels.front().geometry;
+  const MemberGeometry& geometry = labels.front().geometry;
   if (members.size() < geometry.member_count) {
     return make_error(EINVAL, "the pool of {} has {} members, and the URL lacks member {}",
                       members.front()->get_location(), geometry.member_count,
@@ -211,7 +204,7 @@ Result<StripeGeometry> read_stripe_geometry(std::span<const std::shared_ptr<Pool
                       members[index]->get_location(), labels[index].member_index, index,
                       members_by_label[index]->get_location());
   }
-  return geometry;
+  return {};
 }
 
 }  // namespace poolfs

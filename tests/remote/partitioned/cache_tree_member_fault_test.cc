@@ -1,10 +1,10 @@
-// Cuts the batches that a call in a cache tree sends to member 0, which commits and executes
-// dependent reads. At the cut, one member of the striped pool fails.
+// Cuts the batches that a call in a cache tree sends to member 0, which has the name. At the cut,
+// the member with the name's inode and blocks fails.
 #include <spdlog/spdlog.h>
 
 #include "remote/fault_proxy.h"
 #include "remote/file_system_fixture.h"
-#include "remote/striped_servers.h"
+#include "remote/member_servers.h"
 #include "support/test_pool.h"
 
 namespace poolfs::test {
@@ -17,21 +17,21 @@ enum class MemberFault : uint8_t { kKill, kPause, kCutOff, kRollback };
 
 constexpr auto kShortStallTimeout = 100ms;
 
-// Each version has blocks on every member.
 std::string generate_version(uint64_t version) { return generate_content(version, 30'000); }
 
-Result<InodeNumber> publish_version(const TestHost& host, uint64_t version) {
+Result<InodeNumber> publish_version(const TestHost& host, const std::string& name,
+                                    uint64_t version) {
   const std::string content = generate_version(version);
-  return host->publish_file({}, TRY(host.find_inode("d")), "object", 0644,
+  return host->publish_file({}, TRY(host.find_inode("d")), name, 0644,
                             std::as_bytes(std::span(content)));
 }
 
 // A publication stores version 3, and a read must return version 2. Returns the errno.
-int execute_call(Call call, const TestHost& host) {
-  if (call == Call::kPublish) return get_errno(publish_version(host, 3));
+int execute_call(Call call, const TestHost& host, const std::string& name) {
+  if (call == Call::kPublish) return get_errno(publish_version(host, name, 3));
   const std::string expected = generate_version(2);
   std::string buffer(expected.size(), '\0');
-  const auto result = host->read_file({}, "d/object", std::as_writable_bytes(std::span(buffer)));
+  const auto result = host->read_file({}, "d/" + name, std::as_writable_bytes(std::span(buffer)));
   EXPECT_TRUE(!result || buffer == expected);
   return get_errno(result);
 }
@@ -54,12 +54,16 @@ class CacheTreeMemberFaultTest : public FileSystemFixture,
   static FaultStatus run_case(MemberFault member_fault, Fault cut) {
     const Call call = std::get<Call>(GetParam());
     const uint32_t member_index = std::get<uint32_t>(GetParam());
-    StripedServers servers;
+    MemberServers servers;
     const TestHost writer = join_host(servers.get_url());
     REQUIRE(writer.create_cache_tree("d"));
-    REQUIRE(publish_version(writer, 1));
+    const InodeNumber directory = REQUIRE(writer.find_inode("d"));
+    const std::string name = servers.find_name(directory, "object", 0);
+    const std::string temporary_name = servers.find_name(directory, "tmp", member_index);
+    REQUIRE(publish_version(writer, name, 1));
     const std::string older_copy = servers.copy_member(member_index);
-    REQUIRE(publish_version(writer, 2));
+    REQUIRE(publish_version(writer, temporary_name, 2));
+    REQUIRE(writer.rename("d/" + temporary_name, "d/" + name));
     const TestHost observer = join_host(servers.get_url());
 
     FaultProxy link(servers.get_address(member_index));
@@ -94,7 +98,7 @@ class CacheTreeMemberFaultTest : public FileSystemFixture,
           options);
       REQUIRE(host->lookup_path({}, "d"));
       cutter.arm_fault(std::move(cut));
-      error_code = execute_call(call, host);
+      error_code = execute_call(call, host, name);
       cutter.disarm_fault();
       status = cutter.get_fault_status();
     }
@@ -102,11 +106,11 @@ class CacheTreeMemberFaultTest : public FileSystemFixture,
 
     if (is_injected && member_fault == MemberFault::kRollback) {
       EXPECT_THAT(error_code, testing::AnyOf(0, EIO));
-      EXPECT_ERRNO(observer.read_file("d/object"), EIO);
+      EXPECT_ERRNO(observer.read_file("d/" + name), EIO);
       EXPECT_ERRNO(open_pool(servers.get_url()), ESTALE);
     } else {
       EXPECT_EQ(error_code, 0);
-      EXPECT_TRUE(REQUIRE(observer.read_file("d/object")) ==
+      EXPECT_TRUE(REQUIRE(observer.read_file("d/" + name)) ==
                   generate_version(call == Call::kPublish ? 3 : 2));
       expect_consistent_pool(REQUIRE(open_pool(servers.get_url())));
     }
@@ -142,7 +146,7 @@ TEST_P(CacheTreeMemberFaultTest, RolledBack) { sweep_cut_points(MemberFault::kRo
 
 INSTANTIATE_TEST_SUITE_P(, CacheTreeMemberFaultTest,
                          testing::Combine(testing::Values(Call::kPublish, Call::kFirstRead),
-                                          testing::Range(0U, StripedServers::kMemberCount)),
+                                          testing::Range(0U, MemberServers::kMemberCount)),
                          [](const auto& instance) {
                            const Call call = std::get<Call>(instance.param);
                            const uint32_t member_index = std::get<uint32_t>(instance.param);

@@ -1,9 +1,10 @@
-// A striped pool whose URL or servers have the wrong members.
+// A partitioned pool whose URL or servers have the wrong members.
 #include <fmt/format.h>
 
+#include "admin/pool_member.h"
 #include "remote/fault_proxy.h"
 #include "remote/file_system_fixture.h"
-#include "remote/striped_servers.h"
+#include "remote/member_servers.h"
 #include "support/commands.h"
 #include "support/test_pool.h"
 
@@ -12,8 +13,11 @@ namespace {
 
 using testing::HasSubstr;
 
-class StripedMemberTest : public FileSystemFixture {
+class MemberListTest : public FileSystemFixture {
  protected:
+  // The member with `file_member_index` has the file.
+  explicit MemberListTest(uint32_t file_member_index = 2) : servers_("file", file_member_index) {}
+
   static std::string get_open_error(const std::string& url) {
     const auto status = open_pool(url).and_then(read_pool_status);
     return status ? "no error" : describe_error(status.error());
@@ -32,11 +36,11 @@ class StripedMemberTest : public FileSystemFixture {
     EXPECT_TRUE(REQUIRE(join_host(servers_.get_url()).read_file("file")) == content_);
   }
 
-  StripedServers servers_;
+  MemberServers servers_;
   std::string content_ = generate_content(1, 50'000);
 };
 
-TEST_F(StripedMemberTest, WrongListNamesItsCause) {
+TEST_F(MemberListTest, WrongListNamesItsCause) {
   EXPECT_THAT(
       get_open_error(list_members({0, 2, 1})),
       HasSubstr(servers_.get_address(2) + " is member 2, but the URL lists it as member 1"));
@@ -46,18 +50,18 @@ TEST_F(StripedMemberTest, WrongListNamesItsCause) {
   EXPECT_THAT(get_open_error(servers_.get_path(1)), HasSubstr("only member 1 of a pool on 3"));
   EXPECT_THAT(get_open_error(servers_.get_url() + ","), HasSubstr("a server of the list is empty"));
   EXPECT_THAT(get_open_error(servers_.make_url(1, server_->get_address())),
-              HasSubstr(server_->get_address() + ": not a member of a striped pool"));
-  const StripedServers other_pool;
+              HasSubstr(server_->get_address() + ": not a member of a partitioned pool"));
+  const MemberServers other_pool;
   EXPECT_THAT(get_open_error(servers_.make_url(1, other_pool.get_address(1))),
               HasSubstr("are members of different pools"));
 }
 
-TEST_F(StripedMemberTest, ListMayRepeatTheSchemeAndHaveSpaces) {
+TEST_F(MemberListTest, ListMayRepeatTheSchemeAndHaveSpaces) {
   EXPECT_OK(open_pool(fmt::format("tcp://{} , tcp://{}, {}/", servers_.get_address(0),
                                   servers_.get_address(1), servers_.get_address(2))));
 }
 
-TEST_F(StripedMemberTest, TruncatedMemberIsRefused) {
+TEST_F(MemberListTest, TruncatedMemberIsRefused) {
   const std::filesystem::path path = directory_.get_path() / "truncated";
   write_file(path, servers_.copy_member(1).substr(0, 8192));
   const auto server = spawn_poolfs({"serve", path, "--listen=127.0.0.1:0"});
@@ -65,16 +69,18 @@ TEST_F(StripedMemberTest, TruncatedMemberIsRefused) {
               HasSubstr("corrupt or truncated"));
 }
 
-TEST_F(StripedMemberTest, RecreatedMemberIsRefused) {
+TEST_F(MemberListTest, RecreatedMemberIsRefused) {
   write_content();
   servers_.stop_server(2);
-  REQUIRE(make_pool_member(servers_.get_path(2), *REQUIRE(open_pool(list_members({0}))), 2, true));
+  const Superblock superblock =
+      REQUIRE(fetch_unchecked_superblock(*REQUIRE(open_pool(list_members({0})))));
+  REQUIRE(make_empty_member(servers_.get_path(2), superblock, 2, true));
   servers_.start_server(2);
   EXPECT_THAT(get_open_error(servers_.get_url()),
               HasSubstr("member 2 is an older copy or was created again"));
 }
 
-TEST_F(StripedMemberTest, CopiesOfAllMembersAreAPool) {
+TEST_F(MemberListTest, CopiesOfAllMembersAreAPool) {
   write_content();
   const std::array copies{servers_.copy_member(0), servers_.copy_member(1),
                           servers_.copy_member(2)};
@@ -84,8 +90,10 @@ TEST_F(StripedMemberTest, CopiesOfAllMembersAreAPool) {
   expect_content();
 }
 
-class ReplacedMemberTest : public StripedMemberTest,
-                           public testing::WithParamInterface<uint32_t> {};
+class ReplacedMemberTest : public MemberListTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  ReplacedMemberTest() : MemberListTest(GetParam()) {}
+};
 
 TEST_P(ReplacedMemberTest, OlderCopyIsRefusedUntilTheLatestFileReturns) {
   const TestHost host = join_host(servers_.get_url());
@@ -110,14 +118,14 @@ TEST_P(ReplacedMemberTest, CopyOfAServedMemberNeedsAcceptance) {
   const std::filesystem::path copy_path = path.string() + ".copy";
   copy_file(path, copy_path);
   REQUIRE(join_host(servers_.get_url()).write_file("later", content_));
-  for (uint32_t index = 0; index < StripedServers::kMemberCount; ++index)
+  for (uint32_t index = 0; index < MemberServers::kMemberCount; ++index)
     servers_.stop_server(index);
   rename(copy_path, path);
   EXPECT_THAT([&] { servers_.start_server(GetParam()); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("fsck --accept")));
   EXPECT_THAT(run_poolfs({"fsck", "--accept", path}).standard_error,
               HasSubstr("cannot be checked alone"));
-  for (uint32_t index = 0; index < StripedServers::kMemberCount; ++index) {
+  for (uint32_t index = 0; index < MemberServers::kMemberCount; ++index) {
     run_poolfs_checked({"fsck", "--accept", "--force", servers_.get_path(index)});
     servers_.start_server(index);
   }
@@ -130,14 +138,15 @@ TEST_P(ReplacedMemberTest, RollbackInsideAWriteStopsEveryHost) {
   size_t cut_index = 0;
   for (;; ++cut_index) {
     SCOPED_TRACE(fmt::format("cut point {}", cut_index));
-    StripedServers servers;
+    MemberServers servers("file", GetParam());
+    const std::string other_name = servers.find_name(kRootInode, "other", GetParam());
     const TestHost observer = join_host(servers.get_url());
     FaultProxy proxy(servers.get_address(GetParam()));
     const TestHost host = join_host(servers.make_url(GetParam(), proxy.get_url()));
     File file = REQUIRE(host.open("file", O_WRONLY | O_CREAT));
-    REQUIRE(observer.write_file("other", content_));
+    REQUIRE(observer.write_file(other_name, content_));
     const std::string copy = servers.copy_member(GetParam());
-    REQUIRE(host.read_file("other"));  // Replaces the connection that the copy has broken.
+    REQUIRE(host.read_file(other_name));  // Replaces the connection that the copy has broken.
     proxy.arm_fault({.kind = FaultKind::kExecutePrefix,
                      .cut_index = cut_index,
                      .min_size = kBlockSize,
@@ -145,13 +154,13 @@ TEST_P(ReplacedMemberTest, RollbackInsideAWriteStopsEveryHost) {
     const auto result = append_string(file, content_);
     if (proxy.get_fault_status() != FaultStatus::kInjected) break;
     ASSERT_ERRNO(result, EIO);
-    EXPECT_ERRNO(observer.read_file("other"), EIO);
+    EXPECT_ERRNO(observer.read_file(other_name), EIO);
     EXPECT_ERRNO(open_pool(servers.get_url()), ESTALE);
   }
   EXPECT_GT(cut_index, 10);
 }
 
-INSTANTIATE_TEST_SUITE_P(, ReplacedMemberTest, testing::Range(0U, StripedServers::kMemberCount));
+INSTANTIATE_TEST_SUITE_P(, ReplacedMemberTest, testing::Range(0U, MemberServers::kMemberCount));
 
 }  // namespace
 }  // namespace poolfs::test

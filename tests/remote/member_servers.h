@@ -1,6 +1,7 @@
-// The member files of a striped or partitioned pool, and their memory servers in this process.
+// The member files of a partitioned pool, and their memory servers in this process.
 #pragma once
 
+#include "format/layout.h"
 #include "server/memory_server.h"
 #include "support/paths.h"
 #include "support/reserved_port.h"
@@ -8,13 +9,21 @@
 
 namespace poolfs::test {
 
-class StripedServers {
+class MemberServers {
  public:
   static constexpr uint32_t kMemberCount = 3;
-  static constexpr uint32_t kStripeSize = kBlockSize;
+  static constexpr uint64_t kDefaultPoolSize = uint64_t{6} << 20;
 
-  explicit StripedServers(uint64_t pool_size = uint64_t{6} << 20, bool is_partitioned = false);
-  ~StripedServers();
+  explicit MemberServers(uint64_t pool_size = kDefaultPoolSize,
+                         bool places_inodes_at_random = false);
+  // The name `root_name` of the root directory is in the partition `member_index`.
+  MemberServers(std::string_view root_name, uint32_t member_index);
+  ~MemberServers();
+
+  // Returns a name that starts with `prefix`, and that the distributed `directory` has in the
+  // partition `member_index`.
+  std::string find_name(InodeNumber directory, std::string_view prefix,
+                        uint32_t member_index) const;
 
   std::filesystem::path get_path(uint32_t member_index) const;
   const MemoryServer& get_server(uint32_t member_index) const { return *servers_.at(member_index); }
@@ -33,6 +42,10 @@ class StripedServers {
   void restore_member(uint32_t member_index, std::string_view content);
 
  private:
+  void create_files(uint64_t pool_size, bool places_inodes_at_random);
+  uint32_t find_member(InodeNumber directory, std::string_view name) const;
+
+  std::optional<Layout> layout_;
   TemporaryDirectory directory_;
   std::array<ReservedPort, kMemberCount> ports_;
   std::array<std::unique_ptr<MemoryServer>, kMemberCount> servers_;
