@@ -21,6 +21,30 @@ A later part looked like a positioned write as soon as one of four things had ha
 
 **Cost.** A positioned asynchronous write of such a process gives EAGAIN if it begins about 1 MiB or more beyond an outdated size. It succeeds after the periodic refresh, so it can keep failing while another host keeps extending the file.
 
-**What remains,** by reading. After the 5 s wait, a part still goes on if the descriptor has `O_APPEND`, if the inspection has timed out, or if an io_uring has had an append, and the call itself is unknown.
 
 **Test.** `access/later_part_of_append_overwrites_data` stops the thread of the first part with `ptrace`. It covers the first row. The other three were seen only under starvation.
+
+## A slow commit of the first part
+
+After the 5 s wait, a part goes on if the call is unknown, and the descriptor has `O_APPEND`, the inspection has timed out, or an io_uring has had an append. That was thought to need a stopped thread, since waits for the server are not counted.
+
+**How it showed.** A proxy held only the connection with the first part of an io_uring append for 8 s. The timer's probes used other connections, and so all of that time was counted.
+In 3 of 3 runs the call succeeded with a wrong file: twice with 1 MiB of the other host's data overwritten, and once with its parts out of order. With AIO and a caller that can be inspected, the order was right.
+
+**Fix.** A committing part holds the file's append mutex. A waiting part now takes that mutex in each round, so a commit of any length counts as one interval of its timer.
+This adds no deadlock: a part that went on would wait for the same mutex.
+
+**Test.** `mount/slow_part_of_append_lets_later_part_overwrite`.
+
+## A stopped thread
+
+The thread of the first part can also stop before it has the mutex. With `O_APPEND` and a stop of 8 s by `ptrace`, the call succeeded and overwrote 2 MiB.
+
+**Fix.** At the timeout, a part goes on only if the file has the size that this host's own calls have set, or the only size that the kernel can have. Otherwise it gives EAGAIN.
+[An earlier attempt](leads-of-pages.md) gave EAGAIN at every timeout, and so failed the append of a single host whose parts had overtaken each other. The size of the host's own calls separates the two cases.
+
+**Cost.** The first part is still appended, so the failed call leaves it in the file.
+
+**Test.** `access/stopped_thread_lets_later_part_of_append_overwrite`.
+
+**What remains,** by reading. After such a stop, another host can append between that comparison and the part's commit.

@@ -8,7 +8,7 @@ No fixed wait should decide an answer. This lists each one in `src/frontend/fuse
 | Refresh of the attributes (`kRefreshTimeout`) | 60 s counted; 2 s in a WRITE | ESTALE |
 | Other loopback calls (`LoopbackClient::kTimeout`) | 2 s counted | ESTALE for a path or the hidden directory; an error for a directory lock; an invalidation in place of a read of cached pages |
 | The inode's lock in a refresh | 2 s counted | **Assumes** that the kernel has applied an earlier SETATTR or LINK reply. Wrong only if its thread has not run for that long |
-| Earlier parts of an asynchronous or uninspected append (`kPartTimeout`, `kUnknownPartTimeout`) | 5 s or 0.2 s counted | After 0.2 s, [EAGAIN](bug-later-part-of-append-overwrites-data.md) unless the cached size is current. After 5 s, EAGAIN if the write is known to be a later part, and otherwise **it goes on** |
+| Earlier parts of an asynchronous or uninspected append (`kPartTimeout`, `kUnknownPartTimeout`) | 5 s or 0.2 s counted | After 0.2 s, [EAGAIN](bug-later-part-of-append-overwrites-data.md) unless the cached size is current. After 5 s without a commit in progress, EAGAIN if the write is known to be a later part or another host has changed the size, and otherwise **it goes on** |
 | Their inspection (`kPartInspectionTimeout`) | 50 ms | Waits as an append does |
 | Write-back for `stat` (`kStatTimeout`) | 2 s | Saves the pages by comparison |
 | WRITEs after a snapshot | 2 s counted | Another host's later write to the page gives a false EIO |

@@ -180,6 +180,9 @@ Result<void> PoolHandler::wait_for_earlier_parts(const RequestContext& context, 
   }
   for (DeadlockTimer timer = client_.start_timer(stop_token, timeout);
        !is_next_part(file.copy_size(), arguments.offset);) {
+    // An earlier part holds this mutex during its commit, however long that takes. The wait counts
+    // as one interval of `timer`.
+    TRY(lock_mutex(file.append_mutex, context.request.prepare_wait));
     if (file.failed_writer_id.load() == thread_id) return make_error(EAGAIN);
     if (Result<void> wait = timer.check_expiry(); !wait) {
       if (wait.error().code != ETIMEDOUT) return wait;
@@ -189,7 +192,12 @@ Result<void> PoolHandler::wait_for_earlier_parts(const RequestContext& context, 
       // An append starts only at a size that the kernel had, so this would overtake a part.
       const bool is_later_part = inspection && call_flags.is_append.value_or(false) &&
                                  !file.copy_size().is_possible(arguments.offset);
-      return is_later_part ? make_error(EAGAIN) : Result<void>();
+      if (is_later_part) return make_error(EAGAIN);
+      // The parts of one call may overtake each other, but not beside another host's data.
+      const auto lock = TRY(lock_mutex(file.append_mutex, context.request.prepare_wait));
+      const uint64_t size = TRY(file_system_.get_attributes(context.caller, file.inode)).size;
+      if (size == file.copy_size().get_local_size() || TRY(has_only_current_size())) return {};
+      return make_error(EAGAIN);
     }
     sleep_unless_stopped(kPartWait, stop_token);
   }

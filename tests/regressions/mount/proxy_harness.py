@@ -1,0 +1,1 @@
+../core/proxy_harness.py
