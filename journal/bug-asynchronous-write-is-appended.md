@@ -28,4 +28,4 @@ So a refresh that may resize an open file first starts the call that takes this 
 
 **Cost.** One LOOKUP and one REMOVEXATTR for each refresh of an open file that another host has resized. Not timed.
 
-**What remains.** If a call that is no write holds the inode's lock during the refresh, the former size stays until the next write or refresh, and the first fix decides that write.
+**What remains.** If a call that is no write holds the inode's lock during the refresh, the former size stays until the next write or refresh, and the first fix decides that write. `asynchronous_write_beside_inode_lock_is_appended.py` shows it with three threads in `setxattr`.

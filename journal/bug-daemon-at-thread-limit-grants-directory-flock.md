@@ -12,6 +12,6 @@
 
 **Cost.** About 0.14 ms for the first handle of a directory. At the thread limit, an OPENDIR now needs a second request thread, and by reading fails with ETIMEDOUT after 2 s without one.
 
-**What remains,** by reading. If a program holds the lock when the outage begins, the daemon needs a thread to wait in the kernel's queue. Without one it tries every 100 ms, so programs that take turns can keep the lock.
+**What remains.** If a program holds the lock when the outage begins, the daemon needs a thread to wait in the kernel's queue. Without one it tries every 100 ms, so programs that take turns can keep the lock, as `access/cut_off_daemon_at_thread_limit_lets_holders_alternate` shows.
 
 **Test.** `access/cut_off_daemon_at_thread_limit_grants_flock`.

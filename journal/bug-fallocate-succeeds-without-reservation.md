@@ -7,6 +7,7 @@
 **Cause.** [The fourth attempt](bug-fallocate-beside-truncate-reserves-nothing.md) commits without its blocks, and ignored an error in replacing them.
 
 **Fix.** That attempt first checks that the pool has the missing blocks, and otherwise fails without setting the size. If they are taken after that check, the call gives ENOSPC too, although the size has grown. ext4 can do the same.
+`fallocate_beside_competitor_sets_size.py` showed that in 1 of 4 runs of 20 s.
 
 **Failed first.** Independent testing reached that case without a competitor for the space: the truncation's blocks still counted as used. The call now repeats the reservation for a second.
 

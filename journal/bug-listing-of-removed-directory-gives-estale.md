@@ -29,7 +29,7 @@ Outcomes of the listings in 3 s, on Linux 7.3 with a load of 130 on 32 cores:
 | `rename`, same host | 56 of 2,231 | 0 of 1,686 |
 | `rename`, another host | 270 of 1,911 | 0 of 2,001 |
 
-**Cost, by reading.** Between the two lookups, `getcwd` in the removed directory gives the node's name. Its links in `/proc` keep that name, with "(deleted)".
+**Cost, by reading.** Between the two lookups, `getcwd` in the removed directory gives the node's name. Its links in `/proc` keep that name, with "(deleted)", as `access/removed_directory_has_internal_name_in_proc` shows.
 If the parent has lost its path too, the reply is still ESTALE, which the program sees if its repetition loses as well.
 
 ## The same method for a moved directory

@@ -33,6 +33,6 @@ Feature bit 1024 says that a record is expected, so the files of earlier release
 
 **Cost.** An intended restore, and a move of both files to another file system or without their hidden files, need `promote --force` too. On a file system without birth times, so does a `chmod` of both start files.
 
-**What remains.** A rollback of whole block devices restores the inodes as well, and for it the proof holds. A running mount notices it, and fails with EIO.
+**What remains.** A rollback of whole block devices restores the inodes as well, and for it the proof holds. A running mount notices it, and fails with EIO. `servers/rolled_back_devices_serve_without_notice` shows it with ext4 on a loop device.
 
 **Test.** `tests/regressions/servers/restored_replicas_serve_without_notice.py`, `DamagedPageTest.RestoredFilesWaitForTheOperatorAcrossRestarts`, `DamagedPageTest.FilesRestoredFrom*` and `DamagedPageTest.ChangedModeOrLinkCountIsNoRestore`.

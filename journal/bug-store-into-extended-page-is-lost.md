@@ -30,7 +30,9 @@ The revert had also left the one exception to the rule that another host's chang
 
 The model of the search against tmpfs now treats an extension as a change of the last page. `store_beyond_cached_size_gives_no_error.py` puts seven different calls between the store and `msync`.
 
-**What remains.** By reading, the loss is silent if both the extension and the store fall between a local resize's comparison and its reply.
+**What remains.** The loss is silent if both the extension and the store fall between a local resize's comparison and its reply. `core/store_during_local_resize_is_lost` shows it by holding the commit in a proxy.
+A commit that requires the compared size would pass that script, but not end the loss: both steps can also follow the daemon's last access to the pool, and precede the kernel's zeroing.
+Only an error for every resize of a file with a mapped last page would, and that would fail programs that use a single host.
 
 **Rejected.** An extension that waits for the mapping's host would be exact, but [a paused host would block it](bug-store-of-cached-value-is-dropped.md).
 A cached size that is rounded up to a page would end all padding and cropping, but `lseek(SEEK_END)` and `sendfile` use that size.
