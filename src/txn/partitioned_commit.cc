@@ -27,6 +27,14 @@ Result<void> Transaction::select_commit_protocol() {
   return {};
 }
 
+Result<void> Transaction::check_no_stall(PartitionSet partitions) {
+  if (stall_output_ == nullptr) return {};
+  const auto stall = connection_.get_pool_context().stall_detector.find_stall(partitions);
+  if (!stall) return {};
+  *stall_output_ = *stall;
+  return request_retry(RetryReason::kPartitionStalled);
+}
+
 void Transaction::append_votes() {
   const TransactionId transaction_id = get_transaction_id();
   for (const DescriptorEntry& entry : entries_) {
@@ -68,6 +76,7 @@ Result<void> Transaction::resolve_votes(std::optional<CommitProgress> progress) 
 // batch of their own.
 Result<Transaction::CommitProgress> Transaction::execute_partitioned_commit() {
   const Layout& layout = get_layout();
+  TRY(check_no_stall(layout.find_partitions(batch_)));
   if (entries_.empty()) {
     insert_global_loads(0, layout.find_partitions(batch_));
     return TRY(execute_commit_batch()) < batch_.size() ? CommitProgress::kComparisonFailed

@@ -13,6 +13,7 @@ enum class RetryReason : uint8_t {
   kReservationEmpty,  // Allocator::run() refills the reservation.
   kFenced,            // Membership::run_with_worker() joins as a new incarnation.
   kNeedsRetryAction,  // Volume::run() first does what the attempt has requested.
+  kPartitionStalled,  // Volume::run() waits for the partition without a writer.
 };
 
 // Only `retry_reason` tells these errors apart, so no errno of a system call is taken for one.

@@ -259,8 +259,10 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   const bool skips_validation =
       kind == ReadBatch::kSnapshot && is_validated_ && partitions.size() > 1 && !stores_hazard;
   if (skips_validation) batch_.resize(first_comparison);
-  if (!global_refreshes_.empty())
-    insert_global_loads(batch_.size(), get_layout().find_partitions(batch_));
+  const PartitionSet used_partitions =
+      skips_validation ? get_layout().find_partitions(batch_) : partitions;
+  TRY(check_no_stall(used_partitions));
+  if (!global_refreshes_.empty()) insert_global_loads(batch_.size(), used_partitions);
   snapshot_.clear_results();
   if (stores_hazard) stored_hazard_ = {};
   const size_t failed_index = TRY(stores_hazard || writes_data ? connection_.execute_writes(batch_)

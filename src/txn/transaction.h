@@ -3,7 +3,7 @@
 // Invariants:
 // 1. Every word that the body uses joins the read set. No result, not even an error, leaves
 //    run_transaction unless all of them held their values at one instant (R3). The exceptions are
-//    EINTR and kReservationEmpty, which say nothing about the pool.
+//    EINTR, kReservationEmpty and kPartitionStalled, which say nothing about the pool.
 // 2. Before that validation the body may see a mixture of states, and on a remote host stale cached
 //    words. It must bounds-check what it loads, and must terminate.
 // 3. Only the write set is known to be unchanged at the commit CAS. The other words are compared
@@ -217,6 +217,10 @@ class Transaction {
   // For a caller that releases the slot of an earlier attempt, which it may acquire again.
   void forget_stored_hazard() { stored_hazard_ = {}; }
 
+  // While `stall` is not null, an attempt that would send a batch to a stalled partition stores
+  // the stall there, and fails with kPartitionStalled.
+  void set_stall_output(StallDetector::Stall* stall) { stall_output_ = stall; }
+
   // The steps of run_transaction.
   void begin_attempt();
   Result<void> validate();
@@ -336,6 +340,7 @@ class Transaction {
   Result<void> select_commit_protocol();
   void append_votes();
   Result<void> resolve_votes(std::optional<CommitProgress> progress);
+  Result<void> check_no_stall(PartitionSet partitions);
   void sort_entries();
   void update_cache();
   void append_hazard(auto& batch) const {
@@ -363,6 +368,7 @@ class Transaction {
   ConflictHistory history_;
   ConflictHistory resumed_history_;
   PriorityRequest priority_request_{connection_};
+  StallDetector::Stall* stall_output_ = nullptr;
   bool is_voting_ = false;  // The latest commit follows txn/vote_commit.h.
   PartitionSet known_vote_partitions_;
   std::vector<Word> votes_;  // By partition. A helper may have changed one since.
@@ -411,7 +417,8 @@ auto run_transaction(Transaction& txn, Body&& body) -> decltype(body()) {
     auto result = body();
     if (!result && is_retryable(result.error())) continue;
     if (!result && (result.error().code == EINTR ||
-                    get_retry_reason(result) == RetryReason::kReservationEmpty)) {
+                    get_retry_reason(result) == RetryReason::kReservationEmpty ||
+                    get_retry_reason(result) == RetryReason::kPartitionStalled)) {
       return result;
     }
     auto outcome = result ? txn.commit() : txn.validate();

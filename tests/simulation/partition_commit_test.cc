@@ -102,6 +102,30 @@ TEST_F(PartitionCommitTest, PublicationOfNewNameTakesOneRequest) {
       << testing::PrintToString(request_counts);
 }
 
+TEST_F(PartitionCommitTest, WriteToStalledPartitionLeavesTheOnlyWriterToOthers) {
+  using namespace std::chrono_literals;
+  Process& process = first_host_.process;
+  const auto create_file = [&](InodeNumber directory, const char* name) {
+    REQUIRE(get_first().publish_file({}, directory, name, 0644, get_bytes(kContent)));
+  };
+  for (const InodeNumber directory : {source_, target_}) create_file(directory, "first");
+  for (SimulatedServer& server : cluster_.get_simulator().get_servers()) {
+    if (PartitionIndex{server.get_member_index()} == get_partition(source_))
+      server.pause_for(500ms);
+  }
+  std::vector<InodeNumber> finished_directories;
+  process.spawn_fiber([&] { REQUIRE(get_first().lookup({}, source_, "first")); });
+  for (const InodeNumber directory : {source_, target_}) {
+    process.spawn_fiber([&, directory] {
+      process.sleep_for(directory == source_ ? 50ms : 100ms);
+      create_file(directory, "second");
+      finished_directories.push_back(directory);
+    });
+  }
+  cluster_.run_fibers();
+  EXPECT_EQ(finished_directories, (std::vector{target_, source_}));
+}
+
 TEST_F(PartitionCommitTest, DirectoryShowsRenamesWithoutAnotherPartition) {
   const auto get_version = [&](InodeNumber directory) {
     return REQUIRE(MountSupport::get_directory_state(get_second(), {}, directory)).rename_version;

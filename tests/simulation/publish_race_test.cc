@@ -78,11 +78,12 @@ TEST_P(PublishRaceTest, LoserOfAConditionalRenameCommits) {
 // Pauses a publication of n6/n2/n0 at each access. If the name is absent after `change_path`, which
 // makes that path unusable, the publication must fail.
 void explore_path_change(bool is_remote,
-                         const std::function<Result<void>(FileSystem&, Scenario&)>& change_path) {
+                         const std::function<Result<void>(FileSystem&, Scenario&)>& change_path,
+                         uint32_t bucket_count = Scenario::kDefaultBucketCount) {
   int refused_count = 0;
   bool is_paused = true;
   for (uint64_t access_index = 0; is_paused; ++access_index) {
-    Scenario scenario(is_remote);
+    Scenario scenario(is_remote, 3, 1, 0, bucket_count);
     FileSystem& survivor = *scenario.survivor_host.file_system;
     ASSERT_TRUE(survivor.create_cache_tree({}, scenario.empty_directory, {}));
     ASSERT_TRUE(survivor.set_attributes({}, kRootInode, {.mode = 0777}));
@@ -119,6 +120,16 @@ TEST_P(PublishRaceTest, PublicationAndRenameOfAnAncestor) {
   explore_path_change(GetParam(), [](FileSystem& host, Scenario&) {
     return host.rename({}, kRootInode, "n6", kRootInode, "n9");
   });
+}
+
+// In a small table, the guards of a directory include the bucket version of every name.
+TEST_P(PublishRaceTest, PublicationAndRenameOfAnAncestorInALargeTable) {
+  explore_path_change(
+      GetParam(),
+      [](FileSystem& host, Scenario&) {
+        return host.rename({}, kRootInode, "n6", kRootInode, "n9");
+      },
+      1024);
 }
 
 TEST_P(PublishRaceTest, PublicationAndChmodOfAnAncestor) {

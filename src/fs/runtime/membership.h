@@ -53,7 +53,7 @@ class Membership {
         }
         auto result = function(lease);
         if (result) return result;
-        if (get_retry_reason(result) == RetryReason::kNeedsRetryAction) return result;
+        if (get_retry_reason(result) > RetryReason::kFenced) return result;
         if (get_retry_reason(result) != RetryReason::kFenced) {
           return translate_error(result.error(), stop_token);
         }

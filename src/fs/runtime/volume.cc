@@ -1,9 +1,24 @@
 #include "fs/runtime/volume.h"
 
+#include "common/thread/abortable_wait.h"
+
 namespace poolfs {
 namespace {
 
 constexpr std::chrono::nanoseconds kMaxDirectoryTimeAge = std::chrono::milliseconds(100);
+// An operation then keeps its writer, so it finishes on a slow link, and notices an outage itself.
+constexpr int kMaxStallCount = 2;
+constexpr std::chrono::seconds kMaxStallWait{1};
+constexpr std::chrono::milliseconds kStallPollInterval{4};
+
+void wait_for_partition(Environment& environment, const StallDetector::Stall& stall,
+                        const std::stop_token& stop_token) {
+  const std::chrono::nanoseconds end_time = environment.get_monotonic_time() + kMaxStallWait;
+  while (!stall.is_over() && !is_stopped_or_aborted(stop_token) &&
+         environment.get_monotonic_time() < end_time) {
+    environment.sleep_for(kStallPollInterval);
+  }
+}
 
 }  // namespace
 
@@ -33,9 +48,12 @@ Result<void> Volume::run_operation(const Caller& caller, Access access, Body bod
   if (!deferred_transactions_.is_empty()) [[unlikely]] {
     TRY(run_deferred_tasks(deferred_transactions_, caller.stop_token));
   }
-  while (true) {
+  for (int stall_count = 0;;) {
     const auto kind = access == Access::kRead ? WorkerKind::kReader : WorkerKind::kWriter;
     AttemptOutputs outputs;
+    if (kind == WorkerKind::kWriter && stall_count < kMaxStallCount &&
+        get_layout().is_partitioned())
+      outputs.stall.emplace();
     bool is_time_outdated = false;
     auto result = run_with_worker(kind, caller.stop_token, [&](const WorkerLease& lease) {
       auto result = run_on_worker(lease, caller, access, body, outputs);
@@ -45,6 +63,11 @@ Result<void> Volume::run_operation(const Caller& caller, Access access, Body bod
           get_clock().get_time(lease.worker.connection) - shard_time > kMaxDirectoryTimeAge.count();
       return result;
     });
+    if (outputs.stall && get_retry_reason(result) == RetryReason::kPartitionStalled) [[unlikely]] {
+      wait_for_partition(get_environment(), *outputs.stall, caller.stop_token);
+      ++stall_count;
+      continue;
+    }
     if (is_time_outdated) [[unlikely]]
       renew_directory_times(caller, outputs.shard_times);
     // An error is ignored, since the change itself has committed.
@@ -100,8 +123,10 @@ Result<void> Volume::run_on_worker(const WorkerLease& lease, const Caller& calle
   if (worker.allocator)
     worker.allocator->set_skips_full_scan(access != Access::kReclaim &&
                                           has_budgets_.load(std::memory_order_relaxed));
+  worker.txn.set_stall_output(outputs.stall ? &*outputs.stall : nullptr);
   auto result = worker.allocator ? worker.allocator->run(run_attempt)
                                  : run_transaction(worker.txn, run_attempt);
+  worker.txn.set_stall_output(nullptr);
   const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
   if (lacks_space() && worker.allocator && access != Access::kReclaim) [[unlikely]] {
     TRY(services_.search_for_space(caller.stop_token, lease, consumer, [&] {

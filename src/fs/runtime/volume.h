@@ -149,8 +149,9 @@ class Volume {
     RetryAction retry_action;
     ShardTimes shard_times;
     InodeNumber growing_directory = kNoInode;
-    uint16_t tree = 0;        // The cache tree that it has accessed.
-    uint64_t byte_count = 0;  // That it has written, or the size of its hit.
+    std::optional<StallDetector::Stall> stall;  // Set beforehand to permit kPartitionStalled.
+    uint16_t tree = 0;                          // The cache tree that it has accessed.
+    uint64_t byte_count = 0;                    // That it has written, or the size of its hit.
   };
 
   // Passes `body` to `run_body` as a Body, and returns the value of its last attempt.

@@ -207,12 +207,14 @@ void ReconnectingConnection::abandon_commit(WorkerIndex worker) {
 
 Result<size_t> ReconnectingConnection::execute(std::span<PoolOperation> batch) {
   const PartitionSet partitions = get_layout().find_partitions(batch);
+  const auto watch = watch_batch(partitions);
   if (!is_ready(partitions)) TRY(ensure_ready(partitions));
   return send_batch(batch, stop_token_, partitions);
 }
 
 Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> batch) {
   const PartitionSet partitions = get_layout().find_partitions(batch);
+  const auto watch = watch_batch(partitions);
   if (!is_ready(partitions)) TRY(ensure_ready(partitions));
   auto result = send_batch(batch, nullptr, partitions);
   // A remote pool validates the ranges and the size of a request before it sends any part.

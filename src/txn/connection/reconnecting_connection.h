@@ -20,6 +20,7 @@
 #include "format/words.h"
 #include "pool/mapped/pool_memory.h"
 #include "txn/connection/pool_identity.h"
+#include "txn/connection/stall_detector.h"
 #include "txn/read_cache/metadata_cache.h"
 #include "txn/retry_reason.h"
 
@@ -45,6 +46,7 @@ struct PoolContext {
   const uint64_t incarnation = 0;
   const std::shared_ptr<MetadataCache> metadata_cache;  // Null for a mapped pool.
   SlotHints slot_hints;
+  StallDetector stall_detector{environment};
   const std::shared_ptr<PoolIdentity> identity;
   // The tasks that resolve abandoned writes. All incarnations share them.
   const std::shared_ptr<DeferredTasks<ReconnectingConnection&>> abandoned_writes;
@@ -145,6 +147,10 @@ class ReconnectingConnection final : public PoolReader {
   Result<void> confirm_membership(const std::stop_token* stop_token, PartitionSet partitions);
   Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token,
                             PartitionSet partitions);
+  StallDetector::Watch watch_batch(PartitionSet partitions) const {
+    return get_layout().is_partitioned() ? pool_context_.stall_detector.watch_batch(partitions)
+                                         : nullptr;
+  }
   Result<void> resolve_abandoned_writes();
   void abandon_connection(PartitionSet partitions);
 
