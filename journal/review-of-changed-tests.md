@@ -190,7 +190,7 @@ A language model that wrote none of these changes compared them, as of 5abd46dd,
 | `racing_rename_hides_submount_of_moved_directory` | **Repaired.** The new check of EBUSY made hundreds of lookups between the racing renames and the listing, although the bug was a state that the thread's last rename left. That check now comes first. It passed 4 of 4 runs, and was not run on a build with the bug |
 | `WriteIsDelayedOnlyWhileItsHostEvictsFromANearlyFullPool` (b771cab3) | **Repaired.** It had to go, since it required a delay for another host's excess. But its replacements exceed only a budget. `WriteIsDelayedWhileItsHostEvictsFromAPoolThatItHasNearlyFilled` has the full pool again. At 97% the delay is proportional, and below the former 0.5 s. The reviewer landed it without a run after a rebase onto 9a29eaab, with which it failed: one claim then covered the excess. cde63fef gave it smaller entries |
 | A server fault of 14 s lasts until every host has reconnected (baec7a88) | **Not accepted, and reverted.** The old definition was wrong by the probe interval of 250 ms. The new one accepts EIO on all hosts until the slowest has reconnected, for up to 60 s for each host. No scenario plans such a fault, so only a stalled injector reaches it. It should end for each host separately, a few probe intervals after both the server and that host are running |
-| The visibility model saves a page before another host extends it | **Open.** It follows the corrected behaviour, but avoids the EIO instead of expecting it, so no random sequence has an extension of a dirty page. Two scripts and `AppendOfAnotherHostToADirtyPageIsKept` have fixed sequences |
+| The visibility model saves a page before another host extends it | **Repaired.** It avoided the EIO instead of expecting it, so no random sequence had an extension of a dirty page. Half of those extensions now come first. The saving may then give EIO, and the content must equal that on tmpfs. Two first versions allowed one and two errors from `close`, and failed: each `close` reports the error until an `fsync` has |
 
 ### Accepted tests
 

@@ -136,6 +136,9 @@ Result<std::string> run_on_descriptor(const Caller& caller, const Operation& ope
     case kReopen:
       return std::to_string(try_open(fmt::format("/proc/self/fd/{}", descriptor), O_RDONLY));
     case kCloseDuplicate:
+      // Every close() reports a failed write-back until an fsync() has done so.
+      if (operation.may_fail_write_back && fsync(descriptor) != 0 && errno != EIO)
+        return make_error(errno);
       TRY(call_as(caller, [&] { return close(dup(descriptor)); }));
       return "";
     default:

@@ -77,9 +77,10 @@ struct Operation {
   size_t source_handle_index = 0;
   uint64_t source_offset = 0;
   IoInterface interface = IoInterface::kSystemCall;
-  bool has_append_flag = false;  // kWriteThrough sets O_APPEND during the write.
-  bool may_fail_once = false;    // kWriteThrough repeats the write after one EAGAIN.
-  uint64_t seed = 0;             // Of the written content, and of the VisibilityModel's choices.
+  bool has_append_flag = false;      // kWriteThrough sets O_APPEND during the write.
+  bool may_fail_once = false;        // kWriteThrough repeats the write after one EAGAIN.
+  bool may_fail_write_back = false;  // kCloseDuplicate follows an fsync() that may give EIO.
+  uint64_t seed = 0;  // Of the written content, and of the VisibilityModel's choices.
 };
 
 inline std::string describe_bytes(const std::string& content) {

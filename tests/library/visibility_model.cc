@@ -136,11 +136,39 @@ void VisibilityModel::run_operation(Operation operation) {
   }
   if (const auto status = find_file_status(operation)) {
     const uint64_t size = status->st_size;
+    if (should_extend_dirty_page(operation, *status)) {
+      run_and_record(operation);
+      return save_extended_page(status->st_ino);
+    }
     if (may_extend_file(operation, size))
       prepare_access(operation, status->st_ino, {{size, size}, true});
     prepare_access(operation, status->st_ino, get_access(operation, size));
   }
   run_and_record(operation);
+}
+
+// True for half of the operations that only add bytes to a page that the other host has not saved.
+bool VisibilityModel::should_extend_dirty_page(const Operation& operation,
+                                               const struct stat& status) {
+  const FileState& file = files_[status.st_ino];
+  const uint64_t size = status.st_size;
+  const Access access = get_access(operation, size);
+  return operation.seed / 4096 % 2 == 0 && may_extend_file(operation, size) && !access.uses_cache &&
+         (!access.is_change || access.range.start >= size) &&
+         host_indices_[file.storing_handle_index] != operation.host_index &&
+         ByteRange{size, size}.align_to_pages().overlaps_any(file.unsaved_ranges);
+}
+
+// Rule 5. The error is optional, since the kernel may have saved the page before its extension.
+// Each descriptor reports it.
+void VisibilityModel::save_extended_page(ino_t inode) {
+  const size_t host_index = host_indices_[files_[inode].storing_handle_index];
+  for (const size_t handle_index : list_handles(inode, host_index)) {
+    run_and_record({.kind = kCloseDuplicate,
+                    .host_index = host_index,
+                    .handle_index = handle_index,
+                    .may_fail_write_back = true});
+  }
 }
 
 void VisibilityModel::fit_to_handles(Operation& operation) {

@@ -7,7 +7,7 @@
 //    lock. Mappings, asynchronous reads, copies and the offset after an append use them.
 // 4. An io_uring write at an outdated end of the file may fail once with EAGAIN.
 // 5. The write-back of a page that another host has changed since its fault fails with EIO. An
-//    extension changes the page in which the file has ended.
+//    extension changes the page in which the file has ended, but its stores are still saved.
 //
 // A call is added only if the operation uses the very bytes that the rule concerns, and is chosen
 // at random among those that the rule names. The model reads its facts from tmpfs, because a system
@@ -71,6 +71,9 @@ class VisibilityModel {
   std::optional<struct stat> find_file_status(const Operation& operation) const;
   std::vector<size_t> list_handles(ino_t inode, size_t host_index) const;
   bool is_size_outdated(ino_t inode, size_t host_index);
+
+  bool should_extend_dirty_page(const Operation& operation, const struct stat& status);
+  void save_extended_page(ino_t inode);
 
   void fit_to_handles(Operation& operation);
   void fit_copy(Operation& operation) const;
