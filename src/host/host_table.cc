@@ -23,11 +23,12 @@ HostRecord decode_host_record(const Word& word) {
 
 namespace {
 
-// Returns loads of `words_per_host` words at `get_address(host)` for each host.
-std::vector<PoolOperation> make_home_loads(const Layout& layout, Word* words, size_t words_per_host,
+// Returns loads of `words_per_host` words at `get_address(host)` for each host of `partitions`.
+std::vector<PoolOperation> make_home_loads(const Layout& layout, PartitionSet partitions,
+                                           Word* words, size_t words_per_host,
                                            const auto& get_address) {
   std::vector<PoolOperation> loads;
-  for (const PartitionIndex partition : layout.get_partitions()) {
+  for (const PartitionIndex partition : partitions) {
     const uint32_t first_host = layout.get_first_home_host(partition);
     const uint32_t end_host = layout.get_first_home_host(PartitionIndex{to_integer(partition) + 1});
     if (first_host == end_host) continue;
@@ -49,9 +50,14 @@ Result<bool> swap_host_record(ReconnectingConnection& connection, HostIndex host
 }  // namespace
 
 Result<std::vector<HostWords>> load_host_table(ReconnectingConnection& connection) {
+  return load_home_hosts(connection, connection.get_layout().get_partitions());
+}
+
+Result<std::vector<HostWords>> load_home_hosts(ReconnectingConnection& connection,
+                                               PartitionSet partitions) {
   const Layout& layout = connection.get_layout();
   std::vector<HostWords> hosts(layout.get_geometry().max_hosts);
-  auto loads = make_home_loads(layout, reinterpret_cast<Word*>(hosts.data()), 2,
+  auto loads = make_home_loads(layout, partitions, reinterpret_cast<Word*>(hosts.data()), 2,
                                [&](HostIndex host) { return layout.get_host_word(host); });
   TRY(load_batch_or_damage(connection, loads));
   return hosts;
@@ -70,7 +76,7 @@ Result<std::vector<HostWords>> load_partition_hosts(ReconnectingConnection& conn
 Result<std::vector<Word>> load_heartbeats(ReconnectingConnection& connection) {
   const Layout& layout = connection.get_layout();
   std::vector<Word> heartbeats(layout.get_geometry().max_hosts);
-  auto loads = make_home_loads(layout, heartbeats.data(), 1,
+  auto loads = make_home_loads(layout, layout.get_partitions(), heartbeats.data(), 1,
                                [&](HostIndex host) { return layout.get_heartbeat(host); });
   TRY(connection.execute_reads(loads));
   return heartbeats;

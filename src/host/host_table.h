@@ -34,6 +34,9 @@ static_assert(sizeof(HostWords) == 2 * kWordSize);
 
 // Returns the words in the home partition of each host.
 Result<std::vector<HostWords>> load_host_table(ReconnectingConnection& connection);
+// The same for the hosts whose home is in `partitions`. The words of the others are 0.
+Result<std::vector<HostWords>> load_home_hosts(ReconnectingConnection& connection,
+                                               PartitionSet partitions);
 // Returns the words that all hosts have in `partition`.
 Result<std::vector<HostWords>> load_partition_hosts(ReconnectingConnection& connection,
                                                     PartitionIndex partition);

@@ -111,11 +111,12 @@ Result<std::optional<Error>> WorkerSet::take_over_writers(ReconnectingConnection
 
 // Hosts join in the first free record, so the last ones lend first. Each host starts at another
 // candidate, because a lost race for a worker costs three round trips.
-Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(
-    ReconnectingConnection& connection) const {
+Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(ReconnectingConnection& connection,
+                                                            PartitionSet partitions) const {
   const Layout& layout = pool_context_.layout;
   std::vector<WorkerIndex> candidates;
   const auto add_record = [&](HostIndex host) {
+    if (!partitions.contains(layout.get_home_partition(host))) return;
     for (uint32_t index = 0; index < layout.get_geometry().workers_per_host; ++index) {
       const WorkerIndex worker = layout.get_worker(host, index);
       if (is_lendable(layout, worker) && !is_claimed_[static_cast<uint32_t>(worker)]) {
@@ -123,7 +124,7 @@ Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(
       }
     }
   };
-  const auto hosts = TRY(load_host_table(connection));
+  const auto hosts = TRY(load_home_hosts(connection, partitions));
   add_record(host_);
   const size_t own_count = candidates.size();
   for (uint32_t index = hosts.size(); index-- > 0;) {
@@ -136,10 +137,20 @@ Result<std::vector<WorkerIndex>> WorkerSet::list_candidates(
   return candidates;
 }
 
+// Writers run out when a server stalls, and a search of all partitions would wait for that server.
 Result<bool> WorkerSet::add_writer(WorkerSlot& empty_slot, const std::stop_token* stop_token) {
+  const Layout& layout = pool_context_.layout;
+  const PartitionSet home = PartitionSet::make(layout.get_home_partition(host_));
+  if (TRY(add_writer_from(home, empty_slot, stop_token))) return true;
+  if (home == layout.get_partitions()) return false;
+  return add_writer_from(layout.get_partitions() - home, empty_slot, stop_token);
+}
+
+Result<bool> WorkerSet::add_writer_from(PartitionSet partitions, WorkerSlot& empty_slot,
+                                        const std::stop_token* stop_token) {
   ReconnectingConnection connection(pool_context_);
   connection.exchange_stop_token(stop_token);
-  const std::vector<WorkerIndex> candidates = TRY(list_candidates(connection));
+  const std::vector<WorkerIndex> candidates = TRY(list_candidates(connection, partitions));
   for (size_t start = 0; start < candidates.size(); start += kCandidatesPerBatch) {
     const size_t count = std::min(candidates.size() - start, kCandidatesPerBatch);
     std::vector<OwnerWord> words = TRY(load_owner_words(connection, {&candidates[start], count}));

@@ -61,7 +61,11 @@ class WorkerSet {
   // Returns false, and leaves the slot empty, if another host or thread was first.
   Result<bool> acquire_writer(WorkerSlot& empty_slot, const OwnerWord& word,
                               const std::stop_token* stop_token, bool was_dead = false);
-  Result<std::vector<WorkerIndex>> list_candidates(ReconnectingConnection& connection) const;
+  Result<std::vector<WorkerIndex>> list_candidates(ReconnectingConnection& connection,
+                                                   PartitionSet partitions) const;
+  // As add_writer(), among the records whose home is in `partitions`.
+  Result<bool> add_writer_from(PartitionSet partitions, WorkerSlot& empty_slot,
+                               const std::stop_token* stop_token);
 
   PoolContext& pool_context_;
   const HostIndex host_;
