@@ -35,11 +35,17 @@ Result<void> BackupSocket::confirm_result(FrameType result_type, int primary_soc
   std::array<std::byte, 2 * kAnswerFrameSize> buffer{};
   const size_t expected_size = (query_count + (is_logged ? 1 : 0)) * kAnswerFrameSize;
   for (size_t size = 0; size < expected_size;) {
-    std::array<pollfd, 2> requests{
-        {{socket_.get_descriptor(), POLLIN, 0}, {primary_socket, POLLIN, 0}}};
-    poll(requests.data(), requests.size(), kAnswerTimeoutMilliseconds);
-    const ssize_t received_size =
-        recv(socket_.get_descriptor(), &buffer[size], expected_size - size, MSG_DONTWAIT);
+    const auto receive_bytes = [&] {
+      return recv(socket_.get_descriptor(), &buffer[size], expected_size - size, MSG_DONTWAIT);
+    };
+    // The answer to a query has usually arrived before the result.
+    ssize_t received_size = is_logged ? -1 : receive_bytes();
+    if (received_size < 0) {
+      std::array<pollfd, 2> requests{
+          {{socket_.get_descriptor(), POLLIN, 0}, {primary_socket, POLLIN, 0}}};
+      poll(requests.data(), requests.size(), kAnswerTimeoutMilliseconds);
+      received_size = receive_bytes();
+    }
     if (received_size <= 0) return make_error(ECONNRESET);
     size += static_cast<size_t>(received_size);
     std::span<const std::byte> bytes = std::span(buffer).first(size);
@@ -83,7 +89,7 @@ void BackupSocketPool::select_log(uint64_t log_id) {
   }
   const auto now = SurplusTracker::Clock::now();
   for (size_t count = surplus_.take_surplus_count(sockets_.size(), now); count != 0; --count)
-    sockets_.pop_front();
+    sockets_.erase(sockets_.begin());
 }
 
 bool BackupSocketPool::has_log() {

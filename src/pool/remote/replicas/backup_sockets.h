@@ -3,8 +3,8 @@
 // BackupRoute, and journal/replication-latency.md.
 #pragma once
 
-#include <deque>
 #include <mutex>
+#include <vector>
 
 #include "pool/remote/replicas/control_client.h"
 #include "pool/remote/surplus_tracker.h"
@@ -54,7 +54,7 @@ class BackupSocketPool {
   std::mutex mutex_;
   uint64_t log_id_ = 0;
   bool is_exhausted_ = false;
-  std::deque<BackupSocket> sockets_;  // The most recently used last.
+  std::vector<BackupSocket> sockets_;  // The most recently used last.
   SurplusTracker surplus_;
 };
 
