@@ -5,6 +5,7 @@
 
 #include "common/bits.h"
 #include "common/thread/parallel_tasks.h"
+#include "pool/integrity/word_sum.h"
 #include "pool/mapped/batch_executor.h"
 #include "pool/member_label.h"
 
@@ -18,27 +19,6 @@ constexpr uint64_t kMaxChangedPageCount =
     2 * kMaxBatchOperations + kMaxBatchBytes / ContentChecksum::kDefaultPageSize + 1;
 constexpr uint64_t kPagesPerTask = 16384;
 constexpr size_t kThreadCount = 8;
-
-// The mixing step of XXH3, with keys that depend on the offset. A concurrent store to `bytes` only
-// makes the result differ from the expected sum.
-[[gnu::no_sanitize_thread]] uint64_t compute_sum(PoolOffset offset,
-                                                 std::span<const std::byte> bytes) {
-  constexpr uint64_t kValueKeyFactor = 0x9e37'79b1'85eb'ca87;
-  constexpr uint64_t kTagKeyFactor = 0xc2b2'ae3d'27d4'eb4f;
-  __extension__ using Product = unsigned __int128;
-  uint64_t index = to_integer(offset) / sizeof(Word);
-  uint64_t sum = 0;
-  for (size_t position = 0; position < bytes.size(); position += sizeof(Word), ++index) {
-    uint64_t value = 0;
-    uint64_t tag = 0;
-    __builtin_memcpy(&value, bytes.data() + position, sizeof(value));
-    __builtin_memcpy(&tag, bytes.data() + position + sizeof(value), sizeof(tag));
-    const Product product =
-        Product{value ^ (index * kValueKeyFactor)} * (tag ^ (index * kTagKeyFactor));
-    sum += static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
-  }
-  return sum;
-}
 
 bool have_overlap(Region first, Region second) {
   return std::max(first.offset, second.offset) <
@@ -144,7 +124,7 @@ void ContentChecksum::append_pages(Region region, PageIndexes& pages) const {
   const uint64_t end_index =
       std::min(divide_up(to_integer(region.offset) + region.size, page_size_), get_page_count());
   for (uint64_t index = to_integer(region.offset) / page_size_; index < end_index; ++index) {
-    pages.push_back(index);
+    if (pages.empty() || pages.back() != index) pages.push_back(index);
   }
 }
 

@@ -8,6 +8,7 @@ namespace poolfs {
 PageIndexes Replica::find_suspect_pages(std::span<const PoolOperation> operations) const {
   using Kind = PoolOperation::Kind;
   PageIndexes pages;
+  pages.reserve(operations.size());
   for (const PoolOperation& operation : operations) {
     const Region region = get_accessed_region(operation);
     const bool is_copy = operation.kind == Kind::kRead || operation.kind == Kind::kDependentRead;
