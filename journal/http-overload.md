@@ -42,3 +42,25 @@ which the load average rose to 190. A refusal still costs a wake-up, two system 
 With 1,000 clients or fewer, the waits of reads stayed below the limit, the full rate succeeded, and the backlog formed in the generator.
 
 `OverloadDetectorTest` has the bursts and outages in simulated time, and `OverloadRefusesTheExcessAndEnds` a real listener.
+
+## Cheaper refusals when the CPU is the limit
+
+If a refusal costs the fraction *r* of a success, then at three times the capacity (1 − 3*r*) / (1 − *r*) of it succeeds. So 80% needs *r* ≤ 0.09: 15 µs beside a success of 170 µs.
+A TCP exchange takes 6 µs with warm caches. A refusal took about 68 µs, because each one ran on another thread, of up to 2,000:
+
+- A refused client sends its next request soon, so its connection counted as busy and got a thread of its own. A 503 now returns the connection to the shared epoll instance.
+- Every idle thread waited in `epoll_wait`, so each packet woke another one, although the first had not run yet. Now one thread more than there are CPUs polls, and the others are parked.
+  The thread that runs then takes the whole backlog of events.
+
+The gateway had one CPU and one memory server. `poolfs bench` offered the usual mix of medium objects from 2,000 clients for 4 or 6 s, at a load average of 105 to 130.
+Compilers shared that CPU, so the values are successes for each second of CPU time, divided by the same figure for 32 clients. They include the first second, in which the threads start.
+
+| Variant | Share of the capacity | p99 of successful publishes, s |
+|---|---|---|
+| Before | 0.34, 0.34, 0.40, 0.29 | 2.3 to 5.3 |
+| A 503 ends a dedicated thread | 0.38 | 2.2 |
+| That, and parked threads (chosen) | 0.53, 0.73, 0.50, 0.68, 0.70 | 1.4 to 2.3 |
+| That, and a `malloc` that does not trim | 0.49, 0.70 | 1.3, 2.2 |
+
+**The target of 0.8 is still missed on this loaded machine.** A refusal now takes about 26 µs. The run had 30,000 page faults a second, which I took for trimming by `malloc`, but the last row shows no gain.
+`perf record` could not attach to that many threads, so there is no final profile. Not reading from a refused connection for a while was rejected: it moves the backlog into the clients, and the excess is then not refused quickly.

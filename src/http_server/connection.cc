@@ -148,6 +148,8 @@ void Connection::start_response(Response response, bool should_close) {
   const RequestHead& head = parser_.get_head();
   state_ = State::kResponse;
   response_ = std::move(response);
+  // Refusals cost least if few threads send all of them.
+  if (response_.status == status::kServiceUnavailable) short_wait_count_ = 0;
   response_.should_close |= should_close || !is_accepting_;
   if (response_.should_close || head.is_http_1_0)
     response_.add_header("Connection", response_.should_close ? "close" : "Keep-Alive");

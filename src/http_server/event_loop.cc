@@ -1,13 +1,28 @@
 #include "http_server/event_loop.h"
 
+#include <sched.h>
 #include <sys/epoll.h>
 
+#include <algorithm>
+
 namespace poolfs::http {
+
+size_t count_usable_cpus() {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+}
 
 Result<void> EventLoop::start_threads() {
   epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
   if (!epoll_.is_valid()) return make_system_error("epoll_create1");
   return add_thread();
+}
+
+void EventLoop::stop_threads() {
+  threads_.stop_threads([this] {
+    const std::lock_guard lock(parking_mutex_);
+    for (std::condition_variable* resumption : parked_threads_) resumption->notify_one();
+  });
 }
 
 Result<void> EventLoop::control_descriptor(int operation, int descriptor, uint32_t events,
@@ -27,6 +42,11 @@ void EventLoop::run_dedicated_task(const std::function<void()>& task) {
 Result<void> EventLoop::add_thread() {
   ++thread_count_;
   ++polling_count_;
+  if (const std::lock_guard lock(parking_mutex_); !parked_threads_.empty()) {
+    parked_threads_.back()->notify_one();
+    parked_threads_.pop_back();
+    return {};
+  }
   Result<void> result = threads_.spawn_thread(options_.thread_name, [this] { run_poller(); });
   if (!result) {
     --thread_count_;
@@ -35,8 +55,16 @@ Result<void> EventLoop::add_thread() {
   return result;
 }
 
+bool EventLoop::park_thread() {
+  std::condition_variable resumption;
+  std::unique_lock lock(parking_mutex_);
+  parked_threads_.push_back(&resumption);
+  resumption.wait_for(lock, kTickInterval);  // NOLINT(bugprone-spuriously-wake-up-functions)
+  return std::erase(parked_threads_, &resumption) == 0;
+}
+
 void EventLoop::run_poller() {
-  for (; !threads_.is_stopping(); ++polling_count_) {
+  while (!threads_.is_stopping()) {
     epoll_event event{};
     const int count = epoll_wait(epoll_.get(), &event, 1, kTickInterval.count());
     const bool is_last_poller = --polling_count_ == 0;
@@ -51,7 +79,10 @@ void EventLoop::run_poller() {
       --thread_count_;
       return;
     }
-    if (count <= 0) continue;
+    if (count <= 0) {
+      ++polling_count_;
+      continue;
+    }
     event_count_.fetch_add(1, std::memory_order_relaxed);
     if (is_last_poller) replace_last_poller();
     options_.handle_event(event.data.ptr, event.events);
@@ -59,6 +90,12 @@ void EventLoop::run_poller() {
     if (thread_count_ > options_.concurrency && Clock::now() - start_time >= kStallInterval &&
         try_remove_surplus_thread()) {
       return;
+    }
+    if (polling_count_ < max_polling_count_) {
+      ++polling_count_;
+    } else {
+      --thread_count_;
+      if (!park_thread()) return;
     }
   }
 }

@@ -103,6 +103,7 @@ bool SocketServer::run_busy_connection(Slot& slot) {
   if (!loop_.control_descriptor(EPOLL_CTL_DEL, connection.get_socket(), 0, nullptr)) return false;
   while (const uint32_t events = connection.wait_for_events()) {
     if (!try_handle_events(connection, events)) return false;
+    if (!connection.is_busy()) break;
   }
   return loop_.control_descriptor(EPOLL_CTL_ADD, connection.get_socket(), kConnectionEvents, &slot)
       .has_value();

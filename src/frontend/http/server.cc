@@ -1,6 +1,5 @@
 #include "frontend/http/server.h"
 
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -17,9 +16,7 @@ constexpr std::chrono::hours kMaxIdleTimeout{24 * 365};
 
 // A request to a remote pool sleeps for most of its time, so it needs a thread of its own.
 size_t get_concurrency(const FileSystem& file_system) {
-  if (file_system.is_remote()) return SIZE_MAX;
-  cpu_set_t cpus;
-  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+  return file_system.is_remote() ? SIZE_MAX : count_usable_cpus();
 }
 
 std::function<TlsSession()> make_session_factory(const Listener& listener) {
