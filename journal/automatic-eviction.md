@@ -98,3 +98,28 @@ loses its candidates to another takes the next ones. 560 entries of up to 1.2 MB
 
 The kernel looks up the temporary name and the final name of each publish, so a plain count of failed lookups shows two misses for each store. Telling
 them apart by name would load the directory's parent in every miss. Instead, a creation through the mount cancels one miss, and a host never reports a decrease.
+
+## The cost of an eviction
+
+A temporary trace counted the pool operations of a remote host for each evicted file: small objects, the usual mix, a full pool of 512 MiB, and about 13,000 evictions in each run.
+
+| Step | Before | After |
+|---|--:|--:|
+| Samples and recounts | 60 | 36 |
+| The mark | 17 | 17 |
+| The removal | 54 | 56 |
+| Freeing, and returning the units to the bitmaps | 57 | 56 |
+| All | 188 | 165 |
+
+A sample has at least 384 names, but a claim often needs fewer than its oldest 64, so a host read 11.2 names for each eviction. It now keeps the rest of that sixth for 2 s, and reads 8.4: that saves 14 operations.
+The evicted entries are then the oldest sixth, as documented, and no longer an older part. A name and its slot hint take one read and not two, which saves 8.
+The evictor's CPU time for each request fell from 9.0–11.5 to 8.3 µs in single runs on a loaded machine. The server's 26 to 30 µs did not change measurably.
+
+The expected halving is **missed**, because the sample was a third of the cost and not most of it. An eviction changes about 26 words in three transactions and a return, each with a comparison and two CASes.
+That is 80 operations, which only fewer words can lower. Half of the freeing moves scattered units to the bitmaps, from which a publishing worker takes them again.
+
+| Not built | Expected gain |
+|---|---|
+| Marks and removals use the sample's slots instead of lookups | 16 operations, for one more round trip in each group |
+| Keeping all candidates of a sample | Up to 25 operations, but with many hosts most would be gone before their turn |
+| Evicting into the reservations of the publishing workers | Up to 25 operations, and their refills. Requests would wait for those workers |

@@ -98,6 +98,12 @@ class Evictor {
     std::chrono::nanoseconds start_time{};
     bool has_recounted = false;
   };
+  // What a claim has left of the oldest part of a sample.
+  struct KeptCandidates {
+    InodeNumber root{};
+    std::chrono::nanoseconds sample_time{};
+    std::vector<EvictionCandidate> candidates;
+  };
   enum class RecountStart { kNever, kWhenDue, kAtOnce };
   // One call of evict_for_operation().
   struct OperationStep {
@@ -172,6 +178,7 @@ class Evictor {
   std::vector<std::pair<uint16_t, TreeUsage>> max_unreported_usages_;
   std::map<uint16_t, CacheCounts> reported_counts_;
   std::map<uint16_t, TreeUsage> backlogs_;
+  std::map<uint16_t, KeptCandidates> kept_candidates_;
   // The kCacheEvictions of each tree at its latest sample that evicted nothing.
   std::map<uint16_t, uint64_t> failed_eviction_counts_;
   std::optional<Recount> recount_;

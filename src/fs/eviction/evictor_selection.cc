@@ -28,6 +28,8 @@ constexpr uint64_t kMaxPartitionPercent = 94;
 constexpr size_t kFullStepEntryCount = 4096;
 // Other hosts may have taken all the oldest candidates of a sample.
 constexpr int kMaxFailedSampleCount = 3;
+// Other hosts may sample and evict a kept candidate meanwhile.
+constexpr std::chrono::seconds kMaxKeptAge{2};
 
 size_t count_candidates(size_t eviction_count) {
   return kCandidatesPerEviction *
@@ -43,15 +45,18 @@ size_t count_needed_candidates(std::span<const EvictionCandidate> candidates, Tr
   return count;
 }
 
-// Evicts the oldest candidates of `sample` until they cover `target`. After the first call of
+// Returns how many of the oldest candidates of `sample` may be evicted.
+size_t count_eligible_candidates(const TreeSample& sample) {
+  return divide_up(sample.candidates.size(), sample.is_complete ? 1 : kCandidatesPerEviction);
+}
+
+// Evicts up to `max_count` of the oldest candidates until they cover `target`, and removes those
+// that it has tried from `remainder`. After the first call of
 // `evict_part`, it tries only one further candidate for each that was open. A candidate that is
 // gone gets no substitute: the host that evicted it is probably evicting the next ones too.
 Result<TreeUsage> evict_oldest_candidates(
-    TreeSample& sample, const TreeUsage& target,
+    std::span<EvictionCandidate>& remainder, size_t max_count, const TreeUsage& target,
     const std::function<Result<EvictionResult>(std::span<EvictionCandidate>)>& evict_part) {
-  std::span<EvictionCandidate> remainder = sample.candidates;
-  size_t max_count =
-      sample.is_complete ? remainder.size() : divide_up(remainder.size(), kCandidatesPerEviction);
   TreeUsage evicted;
   while (const size_t count =
              std::min(count_needed_candidates(remainder, target - evicted), max_count)) {
@@ -151,15 +156,30 @@ Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const 
       static_cast<size_t>(files_per_block * static_cast<double>(report.claim.block_count)));
   AtomicTreeUsage claim;
   claim.add_usage(report.claim);
+  const auto evict_part = [&](std::span<EvictionCandidate> part) {
+    return evict_in_parallel(volume_, stop_token, tree.record, part, thread_count, claim);
+  };
   const auto evict_sample = [&]() -> Result<TreeUsage> {
     const TreeUsage written_usage =
         volume_.get_tree_counters().get_entry(tree.get_index()).get_usage();
-    TreeSample sample = TRY(volume_.run_with_worker(
-        WorkerKind::kReader, stop_token, [&](const auto& lease) -> Result<TreeSample> {
-          return sampler_.take_sample(lease.worker, tree.record,
-                                      {count_candidates(eviction_count), usage.file_count,
-                                       TRY(find_overfull_partition(lease.worker.connection))});
-        }));
+    const PartitionSet partitions = TRY(volume_.run_with_connection(
+        stop_token, std::bind_front(&Evictor::find_overfull_partition, this)));
+    const std::chrono::nanoseconds now = volume_.get_environment().get_monotonic_time();
+    KeptCandidates kept = std::exchange(kept_candidates_[tree.get_index()], {});
+    if (kept.root != tree.record.root || now - kept.sample_time > kMaxKeptAge ||
+        !partitions.empty())
+      kept = {};
+    TreeSample sample;
+    if (count_needed_candidates(kept.candidates, report.claim) == kept.candidates.size()) {
+      sample = TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const auto& lease) {
+        return sampler_.take_sample(
+            lease.worker, tree.record,
+            {count_candidates(eviction_count), usage.file_count, partitions});
+      }));
+      if (sample.is_complete) kept = {};
+      kept.root = tree.record.root;
+      kept.sample_time = now;
+    }
     const TreeUsage target =
         sample.is_complete ? (sample.usage - limit).clamp_counts({}, report.claim) : report.claim;
     if (!target.has_positive_count()) {
@@ -169,9 +189,20 @@ Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const 
       claim.take_usage();
       return TreeUsage{};
     }
-    const TreeUsage evicted = TRY(evict_oldest_candidates(sample, target, [&](const auto& part) {
-      return evict_in_parallel(volume_, stop_token, tree.record, part, thread_count, claim);
-    }));
+    const size_t eligible_count = count_eligible_candidates(sample) + kept.candidates.size();
+    // The kept ones come first, so that none stays for longer than one further sample.
+    std::ranges::move(sample.candidates, std::back_inserter(kept.candidates));
+    std::span<EvictionCandidate> untried = kept.candidates;
+    const TreeUsage evicted =
+        TRY(evict_oldest_candidates(untried, eligible_count, target, evict_part));
+    const size_t tried_count = kept.candidates.size() - untried.size();
+    if (evicted.file_count > 0 && !sample.is_complete && partitions.empty() &&
+        tried_count < eligible_count) {
+      kept.candidates.resize(eligible_count);
+      kept.candidates.erase(kept.candidates.begin(),
+                            kept.candidates.begin() + static_cast<ptrdiff_t>(tried_count));
+      kept_candidates_[tree.get_index()] = std::move(kept);
+    }
     if (evicted.file_count > 0) volume_.get_tree_counters().mark_changed();
     if (claim.get_usage() == TreeUsage{}) return evicted;
     const auto current =
@@ -182,7 +213,12 @@ Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const 
     if (!current || current->state.recount_time != report.recount_time) claim.take_usage();
     return evicted;
   };
+  const bool has_kept_candidates = !kept_candidates_[tree.get_index()].candidates.empty();
   Result<TreeUsage> evicted = evict_sample();
+  // Only a new sample shows that nothing can be evicted.
+  if (has_kept_candidates && evicted && evicted->file_count == 0 &&
+      claim.get_usage() == report.claim)
+    evicted = evict_sample();
   const TreeUsage remainder = claim.get_usage();
   release_claim(tree, remainder);
   // The next report adds the remainder to the backlog, although other hosts may have written it.
@@ -286,7 +322,11 @@ Result<bool> Evictor::evict_from_tree(const OperationStep& step, const CacheTree
         result.open_count = part.size();
       return result;
     };
-    if (TRY(evict_oldest_candidates(sample, target, evict_part)).file_count > 0) return true;
+    std::span<EvictionCandidate> candidates = sample.candidates;
+    if (TRY(evict_oldest_candidates(candidates, count_eligible_candidates(sample), target,
+                                    evict_part))
+            .file_count > 0)
+      return true;
     if (is_protected || (is_complete && sample.candidates.empty())) return false;
   }
   return protected_size ? false : evict_any_entry(step, tree);

@@ -370,9 +370,11 @@ Result<void> TreeWalker::visit_leaves(Worker& worker, size_t directory_leaf_coun
       const auto offset = reference.locate(layout);
       if (!offset) continue;
       const bool has_hint = reference.get_size() <= kInodeSlotHintOffset;
+      const auto bytes =
+          batch.add_bytes(*offset, has_hint ? kSmallRecordSize : reference.get_size());
       names.emplace_back(
-          page.directory.get(), batch.add_bytes(*offset, reference.get_size()),
-          has_hint ? &batch.add_read<uint32_t>(*offset + kInodeSlotHintOffset) : nullptr);
+          page.directory.get(), bytes.first(reference.get_size()),
+          has_hint ? view_as_array<uint32_t>(bytes.subspan(kInodeSlotHintOffset)).data() : nullptr);
     }
   }
   TRY(batch.execute_batch(worker.connection));

@@ -91,6 +91,27 @@ TEST_P(EvictionTest, LargeTreeKeepsItsBudgetAndItsRecentEntries) {
   EXPECT_EQ(std::ranges::count_if(names, [](const auto& name) { return name >= "005000"; }), 1000);
 }
 
+TEST_P(EvictionTest, SmallClaimsShareOneSample) {
+  constexpr size_t kMaxEntryCount = 2048;
+  create_tree("cache", kMaxEntryCount * kBlockSize);
+  publish_entries(first_, "cache", kMaxEntryCount, 1);
+  run_maintenance();
+  size_t read_count = 0;
+  const auto count_reads = [&](std::span<const PoolOperation> batch) {
+    read_count += std::ranges::count(batch, PoolOperation::Kind::kRead, &PoolOperation::kind);
+  };
+  const TestHost host(
+      REQUIRE(FileSystem::join(std::make_shared<bench::ObservedPool>(pool_->open(), count_reads),
+                               {.has_maintenance_thread = false})));
+  // The smallest sample reads 384 names. Kept candidates can expire between two rounds.
+  EXPECT_TRUE(wait_until([&] {
+    publish_entries(host, "cache", 2, 1);
+    read_count = 0;
+    REQUIRE(host->run_maintenance());
+    return read_count < 384 && count_names("cache") == kMaxEntryCount;
+  }));
+}
+
 TEST_P(EvictionTest, OnlyCacheEntriesOfTheTreeAreEvicted) {
   create_tree("cache", 2 * kMiB, /*is_independent=*/false);
   create_tree("inner", std::nullopt);
