@@ -2,6 +2,7 @@
 // tree is used outside the history, and removed before the final checks of the pool.
 #include "fs/cache_store/cache_store.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
@@ -43,6 +44,18 @@ Result<void> upload_object(const Host& host, std::string_view parts,
   return upload.commit_object({});
 }
 
+// Sends the first part before its commit, as a listener of a remote host does.
+Result<void> upload_pipelined_object(const Host& host, std::string_view parts) {
+  const std::string content = expand_parts(parts);
+  const auto bytes = std::as_bytes(std::span(content));
+  Upload upload = CacheStore(*host.file_system).begin_upload({}, make_object_path());
+  TRY(upload.open_file());
+  const auto wait_for_predecessor = [] { return true; };
+  const bool is_written =
+      TRY(upload.try_write_pipelined_part(0, bytes.first(kPartSize), wait_for_predecessor));
+  return upload.commit_object(bytes.subspan(is_written ? kPartSize : 0));
+}
+
 // Fails unless the object is that of one of `expected_parts`, where "" stands for no object.
 Result<void> check_object(const Host& host, const std::set<std::string>& expected_parts) {
   auto object = CacheStore(*host.file_system).open_object({}, kObjectPath, kBlockSize);
@@ -56,12 +69,15 @@ Result<void> check_object(const Host& host, const std::set<std::string>& expecte
 
 class StoreScenario {
  public:
-  StoreScenario(bool is_remote, uint64_t seed, uint64_t block_count = 512)
+  StoreScenario(bool is_remote, uint64_t seed, uint64_t block_count = 512,
+                uint32_t partition_count = 1)
       : cluster({.simulator = {.seed = seed, .is_remote = is_remote, .is_clock_frozen = true},
                  .format = {.max_hosts = 4,
                             .lease = kLeaseTicks * kTickInterval,
+                            .partition_count = partition_count,
                             .workers_per_host = 2,
                             .hazard_slots_per_host = 32,
+                            .removal_log_capacity = partition_count > 1 ? 16U : 0U,
                             .bucket_count = 16,
                             .record_count = 512,
                             .word_line_count = 256,
@@ -189,6 +205,20 @@ TEST_P(CacheStoreRaceTest, ReaderBesideReplacementsGetsOneWholeVersion) {
   });
 }
 
+TEST_P(CacheStoreRaceTest, EachPipelinedUploadStoresOneWholeVersion) {
+  const std::set<std::string> versions = {"ab", "abc", "Xb", "aX"};
+  run_seeds([&](StoreScenario& scenario) {
+    size_t host_index = 0;
+    for (const std::string& parts : versions) {
+      scenario.spawn_step(host_index++, [&](const Host& host) -> Result<void> {
+        TRY(upload_pipelined_object(host, parts));
+        return check_object(host, versions);
+      });
+    }
+    scenario.cluster.run_fibers();
+  });
+}
+
 TEST_P(CacheStoreRaceTest, ExactlyOneCreateOnlyUploadSucceeds) {
   run_seeds([&](StoreScenario& scenario) {
     std::vector<std::string> stored_parts;
@@ -223,12 +253,36 @@ TEST_P(CacheStoreRaceTest, UploadStoresAnObjectThatWasRemovedAfterItsComparison)
 INSTANTIATE_TEST_SUITE_P(Backends, CacheStoreRaceTest, testing::Bool(),
                          [](const auto& info) { return info.param ? "Remote" : "Mapped"; });
 
+// The final checks also find an announcement that is left over.
+TEST(PartitionedCacheStoreTest, RacingUploadsShareAFileWithoutLockingTheRoot) {
+  StoreScenario scenario(/*is_remote=*/true, /*seed=*/0, /*block_count=*/512,
+                         /*partition_count=*/3);
+  scenario.run_step([&]() -> Result<void> {
+    FileSystem& observer = scenario.get_observer();
+    Upload upload = CacheStore(observer).begin_upload({}, make_object_path());
+    TRY(upload.open_file());
+    File root = TRY(observer.open({}, kRootInode, O_PATH));
+    EXPECT_FALSE(TRY(root.find_conflicting_lock({}, {.type = LockType::kShared})));
+    Upload racer = CacheStore(*scenario.hosts[1]->file_system).begin_upload({}, make_object_path());
+    TRY(racer.open_file());
+    // Only the creator of a file pipelines.
+    const std::string content = expand_parts("a");
+    const auto part = std::as_bytes(std::span(content));
+    const auto wait_for_predecessor = [] { return true; };
+    EXPECT_FALSE(TRY(racer.try_write_pipelined_part(0, part, wait_for_predecessor)));
+    EXPECT_TRUE(TRY(upload.try_write_pipelined_part(0, part, wait_for_predecessor)));
+    TRY(racer.commit_object(part));
+    return check_object(*scenario.hosts[2], {"a"});
+  });
+  EXPECT_TRUE(scenario.finish_scenario());
+}
+
 enum class Fault : uint8_t { kCrash, kPause, kOutage };
 
 class CacheStoreCrashPointTest : public testing::TestWithParam<std::tuple<Fault, bool>> {
  protected:
   // Returns false if the upload has no access with `access_index`.
-  static bool run_crash_point(StoreScenario& scenario, uint64_t access_index) {
+  static bool run_crash_point(StoreScenario& scenario, uint64_t access_index, bool is_pipelined) {
     const Fault fault = std::get<0>(GetParam());
     const std::string other_parts = access_index % 2 == 0 ? "aX" : "ab";
     const Host& survivor = *scenario.hosts[0];
@@ -241,7 +295,8 @@ class CacheStoreCrashPointTest : public testing::TestWithParam<std::tuple<Fault,
     });
     bool is_confirmed = false;
     scenario.spawn_step(1, [&](const Host&) {
-      Result<void> result = upload_object(victim, "ab");
+      Result<void> result =
+          is_pipelined ? upload_pipelined_object(victim, "ab") : upload_object(victim, "ab");
       victim.process.call_before_access(0, nullptr);
       is_confirmed = result.has_value();
       return fault == Fault::kPause ? result : Result<void>();
@@ -259,16 +314,25 @@ class CacheStoreCrashPointTest : public testing::TestWithParam<std::tuple<Fault,
     scenario.run_step([&] { return check_object(survivor, {"ab", other_parts}); });
     return is_stopped;
   }
+
+  static void run_crash_points(bool is_pipelined) {
+    uint64_t access_index = 0;
+    for (bool is_stopped = true; is_stopped; access_index += kSamplingPeriod) {
+      StoreScenario scenario(std::get<1>(GetParam()), access_index, /*block_count=*/128);
+      is_stopped = run_crash_point(scenario, access_index, is_pipelined);
+      ASSERT_TRUE(scenario.finish_scenario()) << "before access " << access_index;
+    }
+    fmt::print("{} crash points\n", access_index / kSamplingPeriod - 1);
+  }
 };
 
 TEST_P(CacheStoreCrashPointTest, RacingUploadSucceedsAndNoPartialObjectAppears) {
-  uint64_t access_index = 0;
-  for (bool is_stopped = true; is_stopped; access_index += kSamplingPeriod) {
-    StoreScenario scenario(std::get<1>(GetParam()), access_index, /*block_count=*/128);
-    is_stopped = run_crash_point(scenario, access_index);
-    ASSERT_TRUE(scenario.finish_scenario()) << "before access " << access_index;
-  }
-  fmt::print("{} crash points\n", access_index / kSamplingPeriod - 1);
+  run_crash_points(/*is_pipelined=*/false);
+}
+
+TEST_P(CacheStoreCrashPointTest, PipelinedUploadLeavesNoPartialObject) {
+  if (!std::get<1>(GetParam())) GTEST_SKIP() << "only a remote host pipelines";
+  run_crash_points(/*is_pipelined=*/true);
 }
 
 std::string format_case(const testing::TestParamInfo<CacheStoreCrashPointTest::ParamType>& info) {

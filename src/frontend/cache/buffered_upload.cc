@@ -8,15 +8,12 @@ namespace poolfs {
 namespace {
 
 constexpr size_t kMaxWritesPerUpload = 4;
-// A pipelined write holds a worker while it waits, which its predecessor may need.
+// A pipelined write holds a worker while it waits, which its predecessor may need. With more writes
+// in the process, the link is busy anyway, and larger batches would delay other hosts.
 constexpr size_t kMaxPipelinedWriteCount = 4;
 constexpr std::chrono::milliseconds kPredecessorTimeout{200};
 
-AdmissionQueue::Slot try_acquire_pipeline_slot() {
-  static std::atomic<uint64_t> waiter_count;
-  static AdmissionQueue queue(kMaxPipelinedWriteCount, waiter_count);
-  return queue.try_acquire_slot();
-}
+std::atomic<size_t> process_write_count = 0;
 
 }  // namespace
 
@@ -84,17 +81,15 @@ Result<void> BufferedUpload::finish_writes(size_t remaining_count) {
 }
 
 Result<void> BufferedUpload::write_part(uint64_t offset, std::span<const std::byte> data,
-                                        const WriteResult& predecessor,
-                                        AdmissionQueue::Slot pipeline_slot) {
+                                        const WriteResult& predecessor, bool is_pipelined) {
   const auto wait_for_predecessor = [&] {
     return !predecessor.valid() ||
            (predecessor.wait_for(kPredecessorTimeout) == std::future_status::ready &&
             predecessor.get());
   };
   Result<bool> is_written = false;
-  if (const auto slot = pipeline_slot ? request_.queue.try_acquire_slot() : nullptr)
+  if (const auto slot = is_pipelined ? request_.queue.try_acquire_slot() : nullptr)
     is_written = upload_->try_write_pipelined_part(offset, data, wait_for_predecessor);
-  pipeline_slot.reset();
   if (predecessor.valid()) TRY(Result<void>(predecessor.get()));
   if (TRY(std::move(is_written))) return {};
   const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
@@ -103,22 +98,29 @@ Result<void> BufferedUpload::write_part(uint64_t offset, std::span<const std::by
 
 Result<void> BufferedUpload::start_write() {
   TRY(finish_writes(kMaxWritesPerUpload - 1));
-  AdmissionQueue::Slot pipeline_slot =
-      request_.store.is_remote() ? try_acquire_pipeline_slot() : nullptr;
-  if (!pipeline_slot) TRY(finish_writes());
+  // Several threads can pass the limit together, which kPredecessorTimeout makes harmless.
+  const auto can_pipeline = [this] {
+    return request_.store.is_remote() && process_write_count < kMaxPipelinedWriteCount;
+  };
+  if (!can_pipeline()) TRY(finish_writes());
   const std::span<const std::byte> data = get_buffered_data();
   const uint64_t offset = received_size_ - data.size();
   if (offset == 0) {
     const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
     TRY(upload_->open_file());
   }
-  WriteResult predecessor = writes_.empty() ? WriteResult() : writes_.back().result;
-  // The default policy defers the write to its first get() if no thread can be started. The task
-  // moves its arguments out, since the result keeps the task, and so would keep all predecessors.
-  WriteResult result = std::async([this, offset, data, predecessor = std::move(predecessor),
-                                   pipeline_slot = std::move(pipeline_slot)]() mutable {
-    return write_part(offset, data, std::exchange(predecessor, {}), std::move(pipeline_slot));
-  });
+  const bool is_pipelined = can_pipeline();
+  ++process_write_count;
+  std::shared_ptr<void> count_scope(nullptr, [](void*) { --process_write_count; });
+  // The task moves its captures out, since its result keeps it.
+  auto task = [this, offset, data, is_pipelined, count_scope = std::move(count_scope),
+               predecessor = writes_.empty() ? WriteResult() : writes_.back().result]() mutable {
+    const auto scope = std::move(count_scope);
+    return write_part(offset, data, std::exchange(predecessor, {}), is_pipelined);
+  };
+  // If no thread can be started, the default policy defers the write to its first get(). It takes
+  // `task` a second time for that, so `task` must not be moved.
+  WriteResult result = std::async(task);
   writes_.push_back({std::exchange(buffer_, {}), std::move(result)});
   buffered_size_ = 0;
   return {};

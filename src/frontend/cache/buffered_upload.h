@@ -41,7 +41,7 @@ class BufferedUpload {
   }
   Result<void> start_write();
   Result<void> write_part(uint64_t offset, std::span<const std::byte> data,
-                          const WriteResult& predecessor, AdmissionQueue::Slot pipeline_slot);
+                          const WriteResult& predecessor, bool is_pipelined);
   // Waits until at most `remaining_count` writes are in progress.
   Result<void> finish_writes(size_t remaining_count = 0);
 

@@ -210,6 +210,8 @@ Result<void> UploadFile::publish_file(PublishCondition condition) {
         access_.caller, file_->get_initial_attributes().inode, kSignatureAttribute, signature_));
   }
   const auto try_publish = [&]() -> Result<bool> {
+    auto result = publish_shared_file(*file_->state_, access_.caller, path, size_, condition);
+    if (result || !is_missing_object(result.error())) return result;
     TRY(access_.try_make_directories(access_.path.get_parent_depth(), condition));
     return publish_shared_file(*file_->state_, access_.caller, path, size_, condition);
   };
