@@ -77,3 +77,10 @@ The floor saves the copy between the FUSE buffer and the pool, which no real fil
 Round trips are counted by time on a link of 10 ms. The server's batch counter cannot see which batches overlap or follow the
 caller's return, and nginx and valkey have none. For bc2c8dd the two methods differ by the one batch of the last `close`:
 31 and 37 against 32 and 38 for a repeated and a first ccache hit. `bench/round-trips.sh` still counts batches, which are the server's load.
+
+## The default of `bench/compare`
+
+The README's figures were from version 1.1, because the whole suite took 15 minutes, needed valkey, and enabled FUSE over io_uring for every selection.
+The default is now the two closed-loop groups, beside the same systems at cbeb12d and 19255a7, which it builds from the Git history. The current `poolfs bench` is the load for all.
+A ratio is the median of the rounds' ratios, and each baseline runs right after its system, since the rate of this machine drifts by more than most differences.
+One round of the 18 cases took 100 s on 4 CPUs of a loaded machine. Only `--io-uring` changes the kernel's setting.

@@ -36,3 +36,25 @@ These smaller steps were examined by reading the code. Each saves one thread, an
 
 The first two rows of the first table alone are 17 threads. So the goal needs a weaker promise for a daemon that cannot create threads, and that is likeliest on the very machines where the count matters.
 `poolfs gateway` has 9 to 11 threads, and suits a machine with many hosts.
+
+## A second examination
+
+After 14 idle seconds, for 5 s on a loaded machine:
+
+| Pool | Threads | CPU time, ms/s | Wake-ups/s | Private memory, MiB |
+|---|--:|--:|--:|--:|
+| Mapped | 31 | 3.2 | 78 | 3.0 |
+| One server | 34 | 3.6 | 93 | 8.5 |
+| Replicated, with a listener | 38 | 5.5 | 138 | 8.8 |
+
+The conclusion holds. `RLIMIT_NPROC` and `pids.max` can be reached at any time, and only an existing thread reserves a unit of them. So the daemon needs one idle thread for each duty that
+must proceed while the others are blocked. Further designs, none built:
+
+| Design | Why not |
+|---|---|
+| A few spare threads, each of which takes a role at its first use | The 11 roles of the first row keep descriptors, or are recognized by their thread ID. At the limit, a mapping would fail once the spare threads have other roles |
+| Move those roles to a helper process | It lowers only the count of one process. The limits count both |
+| One thread for `fuse-signals`, `fuse-outage` and `fuse-waiters`, which never wait for the pool | It saves two. But the first waits up to 10 ms for each blocked request, and an outage is when those are many and the second must act |
+
+The main thread, the host's threads and the four for requests are already 11 to 15. A remote mount also keeps up to 16 request threads after concurrent calls, since a thread that sleeps in
+`read` has no timeout (from reading the code). The CPU time is that of the periodic duties, which fewer threads would still have.

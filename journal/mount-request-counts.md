@@ -38,7 +38,7 @@ Operations/s of two mounts in a closed loop for 2 s, alternating, on a machine w
 With pins, the ratio of 0.80 to 0.88 is what the count of requests predicts. The floor has only 1.2 to 1.6 times the rate of cbeb12d, so the target needs a daemon that does almost nothing.
 
 The daemon spends 50% in `read`, `writev` and `poll`, and 36% in its handlers: 20% in the library, and 16% in the tables of nodes, directories and threads.
-No function of the handlers has more than 1.4%, except the copy of file data. **The target is missed, and nothing was changed.**
+No function of the handlers has more than 1.4%, except the copy of file data. **The target is missed.** [The request loop](device-loop.md) was changed later.
 The two designs that reached more were deleted: [binding the reader to its caller's CPU](mount-speed.md#why-the-binding-was-deleted) raised the p99, and [name leases](name-leases.md) gave wrong answers.
 
 ## Over TCP

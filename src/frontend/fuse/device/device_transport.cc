@@ -10,8 +10,8 @@
 namespace poolfs::fuse {
 namespace {
 
-// Consecutive requests that were already queued, after which another thread starts reading. One
-// program produces up to two: a RELEASE does not wait for its reply.
+// Consecutive requests with another one queued behind them, after which another thread starts
+// reading. One program produces up to two: a RELEASE and a FORGET do not wait for a reply.
 constexpr int kBacklogThreshold = 3;
 // In requests. A test for a queued request is a system call, so the only reader samples the queue.
 constexpr uint64_t kBacklogSampleInterval = 8;
@@ -39,7 +39,8 @@ bool can_reply_block(uint32_t opcode) { return opcode == FUSE_READ || opcode == 
 // become a reader.
 //
 // The kernel wakes a sleeping reader for each request, even if a polling one takes it, so surplus
-// threads stand by away from the device. A remote host's requests all block, so it does not poll.
+// threads stand by away from the device. A remote host's requests all block, so it keeps several
+// readers. It polls only while no request is running, since those need the CPUs.
 class DeviceTransport final : public Transport {
  public:
   DeviceTransport(int device, DeviceRole role, Dispatcher& dispatcher,
@@ -117,14 +118,12 @@ class DeviceTransport final : public Transport {
     bool should_poll = false;
     for (uint64_t iteration = 0; !threads_.is_stopping(); ++iteration) {
       threads_.set_exhausted(false);
-      const bool should_test_queue = !is_remote_ && (backlog_length > 0 || reader_count_ > 0 ||
-                                                     iteration % kBacklogSampleInterval == 0);
-      backlog_length = should_test_queue && poller.has_request() ? backlog_length + 1 : 0;
-      if (!try_become_reader(backlog_length > 0)) {
+      const bool has_queued_request = !is_remote_ && reader_count_ > 0 && poller.has_request();
+      if (!try_become_reader(has_queued_request)) {
         if (!stand_by()) return;
         continue;
       }
-      if (should_poll && backlog_length == 0) poller.poll_for_request();
+      if (should_poll && !has_queued_request && backlog_length == 0) poller.poll_for_request();
       const ssize_t size = read(device_, buffer.data(), buffer.size());
       const bool is_last_reader = reader_count_.fetch_sub(1) == 1;
       if (size < 0) {
@@ -140,9 +139,14 @@ class DeviceTransport final : public Transport {
         backlog_length = 0;
         add_reader();
       }
+      ++running_count_;
       const Reply reply = dispatcher_.dispatch_request(request, [this] {
         if (reader_count_ == 0) add_reader();
       });
+      // This precedes the reply, whose caller may preempt this thread and send its next request.
+      const bool should_test_queue =
+          !is_remote_ && (backlog_length > 0 || iteration % kBacklogSampleInterval == 0);
+      backlog_length = should_test_queue && poller.has_request() ? backlog_length + 1 : 0;
       if (request.start_deferred_wait) {
         request.start_deferred_wait([this, unique = request.header.unique](const Reply& result) {
           send_reply(unique, result, nullptr);
@@ -153,9 +157,10 @@ class DeviceTransport final : public Transport {
         send_reply(request.header.unique, reply, request.reply_buffer.data());
         if (is_counted) --replying_count_;
       }
+      const bool is_idle = --running_count_ == 0;
+      should_poll = role_ == DeviceRole::kAllRequests && (is_idle || !is_remote_);
       if (role_ == DeviceRole::kBesideUring && !has_reply(opcode))
         std::this_thread::sleep_for(kForgetBatchTime);
-      should_poll = !is_remote_ && has_reply(opcode);
     }
   }
 
@@ -172,6 +177,7 @@ class DeviceTransport final : public Transport {
   const std::function<void()> on_disconnect_;
   const bool is_remote_;
   std::atomic<int> reader_count_ = 0;
+  std::atomic<int> running_count_ = 0;
   std::atomic<int> replying_count_ = 0;  // Each of these threads then tries to become a reader.
   std::mutex mutex_;
   std::condition_variable reader_needed_;
