@@ -13,6 +13,9 @@ Word make_run_word(uint64_t run_id, bool is_verified) {
   return {.value = (run_id & ~uint64_t{1}) | (is_verified ? 1 : 0)};
 }
 
+// Replaces the claim of a run that has failed its verification, so that nobody waits for it.
+Word make_refusal_word(uint64_t run_id) { return make_run_word(~run_id, false); }
+
 Result<void> retry_after_resets(const auto& function) {
   while (true) {
     Result<void> result = function();
@@ -60,6 +63,7 @@ Result<RunVerifier::RunState> RunVerifier::claim_run(MemberConnection& member,
   Word word;
   TRY(member.load_words(map_.verified_run_word, {&word, 1}, stop_token));
   if (word == make_run_word(member.get_run_id(), true)) return RunState::kVerified;
+  if (word == make_refusal_word(member.get_run_id())) return RunState::kRefused;
   auto swap = PoolOperation::make_cas(map_.verified_run_word, word,
                                       make_run_word(member.get_run_id(), false), true);
   if (word == swap.desired || TRY(member.execute_batch({&swap, 1}, stop_token)) == 0)
@@ -79,7 +83,7 @@ Result<void> RunVerifier::try_verification(std::span<MemberConnection> members,
     for (const PartitionIndex partition : std::exchange(partitions, {})) {
       const RunState state = TRY(claim_run(members[to_integer(partition)], stop_token));
       state == RunState::kVerified ? record_run(partition) : partitions.insert(partition);
-      has_claim |= state == RunState::kClaimedHere;
+      has_claim |= state == RunState::kClaimedHere || state == RunState::kRefused;
     }
     if (partitions.empty()) return {};
     if (has_claim || total_wait >= kMaxClaimWait) break;
@@ -95,16 +99,20 @@ Result<void> RunVerifier::try_verification(std::span<MemberConnection> members,
       if (to_integer(subject) != holder_index) pairs.push_back({holder_index, to_integer(subject)});
     }
   }
-  TRY(verify_high_water_marks(members, pairs, stop_token));
+  Result<void> result = verify_high_water_marks(members, pairs, stop_token);
+  if (!result && result.error().code != ESTALE) return result;
   for (const PartitionIndex partition : partitions) {
     MemberConnection& member = members[to_integer(partition)];
-    auto swap =
-        PoolOperation::make_cas(map_.verified_run_word, make_run_word(member.get_run_id(), false),
-                                make_run_word(member.get_run_id(), true));
-    TRY(member.execute_batch({&swap, 1}, stop_token));
-    record_run(partition);
+    const uint64_t run_id = member.get_run_id();
+    const Word outcome = result ? make_run_word(run_id, true) : make_refusal_word(run_id);
+    // The run of another member may have caused an earlier refusal.
+    std::array swaps = {
+        PoolOperation::make_cas(map_.verified_run_word, make_run_word(run_id, false), outcome),
+        PoolOperation::make_cas(map_.verified_run_word, make_refusal_word(run_id), outcome)};
+    TRY(member.execute_batch(std::span(swaps).first(result ? 2 : 1), stop_token));
+    if (result) record_run(partition);
   }
-  return {};
+  return result;
 }
 
 Result<void> RunVerifier::renew_mark(PartitionIndex holder, PartitionIndex subject,

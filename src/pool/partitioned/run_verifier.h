@@ -38,7 +38,7 @@ class RunVerifier {
     std::atomic<uint64_t> verified_run_id = 0;
     SingleFlight verification;
   };
-  enum class RunState : uint8_t { kVerified, kClaimedHere, kClaimedElsewhere };
+  enum class RunState : uint8_t { kVerified, kClaimedHere, kClaimedElsewhere, kRefused };
 
   PartitionSet select_unverified(PartitionSet partitions) const;
   std::vector<MemberConnection> create_connections() const;
