@@ -126,11 +126,9 @@ def measure_ratios(ring: Any, duration: float) -> list[float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("poolfs", help="the executable")
-    parser.add_argument("--partitioned", action="store_true", help="use 3 partitions")
     parser.add_argument("--duration", type=float, default=4, help="of each phase, in seconds")
     options = parser.parse_args()
-    partition_options = ("--partitions", "3") if options.partitioned else ()
-    ring = SessionRing(os.path.abspath(options.poolfs), 3, ("--size", "2G", *partition_options))
+    ring = SessionRing(os.path.abspath(options.poolfs), 3, ("--size", "2G"))
     try:
         ratios = measure_ratios(ring, options.duration)
     finally:
