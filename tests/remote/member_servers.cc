@@ -41,7 +41,7 @@ uint32_t MemberServers::find_member(InodeNumber directory, std::string_view name
 std::string MemberServers::find_name(InodeNumber directory, std::string_view prefix,
                                      uint32_t member_index) const {
   std::string name(prefix);
-  while (find_member(directory, name) != member_index) name += '_';
+  while (find_member(directory, name) != member_index) name += 'x';
   return name;
 }
 

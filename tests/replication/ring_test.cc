@@ -188,11 +188,10 @@ TEST_F(RingTest, FirstAndLastMachineFindAnArbiterAfterAllOthersHaveNewAddresses)
     ring_[index]->destroy_machine();
     start_replacement(index);
     wait_for_announcement(*ring_[1], 0);
-    for (const Machine* machine : {ring_.front(), ring_.back()}) {
-      machine->server.wait_for_message(remove_port(ring_[1]->address) +
-                                       ":[0-9]+ is a possible arbiter");
-    }
   }
+  // The failover of member 0 needs one of the new machines as its arbiter.
+  ring_.front()->destroy_machine();
+  workload.wait_for_progress();
   expect_files(get_url(), workload.finish_workload());
 }
 

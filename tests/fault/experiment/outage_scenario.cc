@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kReconnectTimeoutSeconds = 2;
 
-// The object has stripes on every server of a pool of up to 12.
+// Each attempt has another temporary name, so the attempts reach every partition.
 bool wait_for_result(std::vector<Session>& sessions, int expected_result) {
   std::atomic<bool> has_result = true;
   run_in_parallel(static_cast<int>(sessions.size()), [&](int host) {

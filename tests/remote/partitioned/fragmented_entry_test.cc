@@ -12,11 +12,17 @@ class FragmentedEntryTest : public FileSystemFixture {
 
   explicit FragmentedEntryTest(uint64_t pool_size = uint64_t{8} << 20) : servers_(pool_size) {}
 
-  void SetUp() override { REQUIRE(host_.create_cache_tree("d")); }
+  void SetUp() override {
+    REQUIRE(host_.create_cache_tree("d"));
+    directory_inode_ = REQUIRE(host_.find_inode("d"));
+  }
 
-  // A name of this length is in the same partition as NAME.tmp.
-  static std::string get_name(int index) { return fmt::format("{:024}", index); }
-  static std::string get_path(int index) { return "d/" + get_name(index); }
+  // All entries are in one partition, so the counts do not depend on how the hash divides them. A
+  // name of this length is in the same partition as NAME.tmp.
+  std::string get_name(int index) const {
+    return servers_.find_name(directory_inode_, fmt::format("{:024}", index), 0);
+  }
+  std::string get_path(int index) const { return "d/" + get_name(index); }
 
   // Returns the content, in which holes separate the extents.
   std::string publish_by_rename(int index, size_t extent_count) const {
@@ -63,6 +69,7 @@ class FragmentedEntryTest : public FileSystemFixture {
 
   MemberServers servers_;
   TestHost host_ = join_host(servers_.get_url());
+  InodeNumber directory_inode_{};
 };
 
 TEST_F(FragmentedEntryTest, RenameKeepsTheContentForEachExtentCount) {
@@ -126,7 +133,10 @@ TEST_F(FragmentedEntryInLargePoolTest, LargestRootsAreReclaimedOnAFullPool) {
     while (filler.allocate({}, 0, offset, length)) offset += length;
   }
   File last_filler = REQUIRE(host_.open("last-filler", O_WRONLY | O_CREAT));
-  while (append_string(last_filler, block)) {
+  // A write tries only two partitions, so another may still have a block after an ENOSPC.
+  for (uint32_t index = 0; index < MemberServers::kMemberCount; ++index) {
+    while (append_string(last_filler, block)) {
+    }
   }
   ASSERT_EQ(get_errno(append_string(last_filler, block)), ENOSPC);
 

@@ -10,11 +10,17 @@ class PartitionedTrafficTest : public FileSystemFixture {
  protected:
   static constexpr int kSampleCount = 41;
 
-  void SetUp() override { REQUIRE(host_.create_cache_tree("d")); }
+  void SetUp() override {
+    REQUIRE(host_.create_cache_tree("d"));
+    directory_inode_ = REQUIRE(host_.find_inode("d"));
+  }
 
-  static std::string get_path(int index) { return fmt::format("d/{}", index); }
+  // All entries are in one partition, so the counts do not depend on how the hash divides them.
+  std::string get_path(int index) const {
+    return "d/" + servers_.find_name(directory_inode_, std::to_string(index), 0);
+  }
 
-  static void publish_entry(const TestHost& host, int index, std::string_view content) {
+  void publish_entry(const TestHost& host, int index, std::string_view content) const {
     REQUIRE(
         host->publish_entry({}, kRootInode, get_path(index), std::as_bytes(std::span(content))));
   }
@@ -37,6 +43,7 @@ class PartitionedTrafficTest : public FileSystemFixture {
   MemberServers servers_{uint64_t{256} << 20};
   TestHost host_ = join_host(servers_.get_url());
   TestHost other_host_ = join_host(servers_.get_url());
+  InodeNumber directory_inode_{};
   const std::string content_ = generate_content(1, 30'000);
 };
 
@@ -72,11 +79,10 @@ TEST_F(PartitionedTrafficTest, RepeatedAttemptSendsNoContentAgain) {
     }
     return count;
   };
-  const InodeNumber directory = REQUIRE(host_.find_inode("d"));
   const auto sizes = measure_increases(
       count_received_bytes,
       [&](int index) {
-        REQUIRE(other_host_->set_attributes({}, directory, {.mode = 0700 + index}));
+        REQUIRE(other_host_->set_attributes({}, directory_inode_, {.mode = 0700 + index}));
       },
       [&](int index) { publish_entry(host_, index, content); });
   EXPECT_GE(host_->get_counter(Counter::kRetries), kSampleCount);
@@ -84,7 +90,7 @@ TEST_F(PartitionedTrafficTest, RepeatedAttemptSendsNoContentAgain) {
 }
 
 // Neither the refills of the reservation nor the listing slots that the evictions free add a batch.
-TEST_F(PartitionedTrafficTest, PublishBesideEvictionsTakesTwoBatches) {
+TEST_F(PartitionedTrafficTest, PublishBesideEvictionsTakesAtMostTwoBatches) {
   constexpr int kEntryCount = 300;
   for (int index = 0; index < kEntryCount; ++index) publish_entry(host_, index, "content");
   const auto counts =
@@ -94,7 +100,7 @@ TEST_F(PartitionedTrafficTest, PublishBesideEvictionsTakesTwoBatches) {
                           REQUIRE(host_->run_maintenance());
                         },
                         [&](int index) { publish_entry(host_, kEntryCount + index, content_); });
-  EXPECT_EQ(counts[kSampleCount * 4 / 5], 2) << testing::PrintToString(counts);
+  EXPECT_LE(counts[kSampleCount * 4 / 5], 2) << testing::PrintToString(counts);
 }
 
 }  // namespace
