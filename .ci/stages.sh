@@ -96,6 +96,11 @@ print_stage_tests() {
         print_script_test "conda/$name" 2 500 tests/tools/run-conda --case "$name"
       done
       ;;
+    # Serial like the other histories.
+    upgrade)
+      print_script_test upgrade/history 1 2000 tests/history/run-upgrade build/release/poolfs
+      echo 'set_tests_properties(upgrade/history PROPERTIES RUN_SERIAL ON)'
+      ;;
     # Three guests with two CPUs each, on the host's clock.
     main-job)
       for name in "${kernels[@]}"; do

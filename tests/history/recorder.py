@@ -41,6 +41,7 @@ for option, default in dict(
     fault_threads=2,
     reconnect_timeout=15,
     machines=3,
+    previous="",  # The binary of the previous release, from which the run upgrades.
     owners=0,
     observers=0,
     catalogs=0,
@@ -74,6 +75,13 @@ POOLFS, OUTPUT, WORK = options.poolfs, os.path.abspath(options.output), "/dev/sh
 # The ports are in the run's own network namespace.
 SERVER_PORT, HTTP_PORT, METRICS_PORT, HOST_GROUP, SERVER_GROUP = 25000, 25200, 25400, 52000, 53000
 generator = random.Random(options.seed)
+# Of the hosts and servers that do not run POOLFS. Host 0 has no fault, and so is never replaced.
+binaries = {
+    name: options.previous
+    for name in [f"host{index}" for index in range(1, options.hosts)]
+    + [f"server{index}" for index in range(options.machines)]
+    if options.previous
+}
 processes, hosts, servers, clients, busy, mutex = [], {}, {}, {}, set(), threading.Lock()
 
 
@@ -130,7 +138,7 @@ def get_device(index):
 def start_host(index, is_replacement=False):
     old_device = get_device(index) if is_replacement else None
     command = [
-        POOLFS,
+        binaries.get(f"host{index}", POOLFS),
         "mount",
         url,
         mounts[index],
@@ -179,9 +187,10 @@ def start_server(index):
     arguments = ["--listen", address]
     if options.pool == "replicated":
         arguments = ["--machines", ",".join(addresses), "--this-machine", address, *mkfs_options]
+    binary = binaries.get(f"server{index}", POOLFS)
     servers[index] = start_process(
         f"server{index}",
-        [POOLFS, "serve", f"{WORK}/pool{index}", "--threads", 2, *token, *arguments],
+        [binary, "serve", f"{WORK}/pool{index}", "--threads", 2, *token, *arguments],
         SERVER_GROUP + index,
     )
 
@@ -323,6 +332,10 @@ def inject_fault(kind, index):
                 os.unlink(f"{WORK}/{name}")
         time.sleep(generator.choice([0, short, short, long]))
         start_server(index)
+    elif kind == "server_upgrade":
+        stop_process(servers[index], signal.SIGTERM)
+        start_server(index)
+        run_command(POOLFS, "status", url, "--wait-redundant", "--timeout", "50s", *token)
     elif kind == "server_overlap":  # Further failures before the catch-up, with no file lost.
         steps = []
         for _ in range(generator.randint(3, 6)):
@@ -394,35 +407,93 @@ def wait_for_servers():
     raise RuntimeError(f"servers are not ready after 60 s: {result.stdout} {result.stderr}")
 
 
-def inject_faults(end):
-    while time.monotonic() < end and options.faults:
+def run_fault(kind, index):
+    """Returns the fault's event, or None if its target has another fault."""
+    is_server = kind.startswith("server")
+    key = "server" if is_server else index
+    with mutex:
+        if key in busy:
+            return None
+        busy.add(key)
+    start, result = time.monotonic(), None
+    try:
+        if not is_server and kind.startswith("long"):
+            flags[2 + index] = 2
+        result = inject_fault(kind, index)
+        if is_server:
+            time.sleep(0.5 * (options.pool == "replicated"))
+            wait_for_servers()
+    except Exception as exception:
+        record_event(problem=f"{kind} {index} at {start}: {exception!r}")
+    if not is_server:
+        flags[2 + index] = 0
+    event = dict(fault=kind, index=index, start=start, end=time.monotonic(), result=result)
+    record_event(**event)
+    busy.discard(key)
+    return event
+
+
+def inject_faults(end, procedures):
+    while options.faults and (
+        time.monotonic() < end or any(thread.is_alive() for thread in procedures)
+    ):
         time.sleep(generator.uniform(0, 2 * options.fault_interval))
         kind = generator.choice(options.faults.split(","))
-        is_server = kind.startswith("server")
-        index = (
-            generator.randrange(len(servers))
-            if is_server
-            else generator.randrange(1, options.hosts)
+        if kind.startswith("server"):
+            run_fault(kind, generator.randrange(len(servers)))
+        else:
+            run_fault(kind, generator.randrange(1, options.hosts))
+
+
+def repeat_until(is_done, description, timeout=60):
+    deadline = time.monotonic() + timeout
+    while not is_done():
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"{description} has not succeeded in {timeout} s")
+        time.sleep(0.02)
+
+
+def install_release(binary):
+    for index in range(options.machines):
+        binaries[f"server{index}"] = binary
+        repeat_until(lambda: run_fault("server_upgrade", index), f"the restart of server {index}")
+    for index in range(1, options.hosts):
+        binaries[f"host{index}"] = binary
+        repeat_until(
+            lambda: (run_fault("replace", index) or {}).get("result"),
+            f"the replacement of host {index}",
         )
-        key = "server" if is_server else index
-        with mutex:
-            if key in busy:
-                continue
-            busy.add(key)
-        start, result = time.monotonic(), None
+
+
+def upgrade_pool():
+    """Follows docs/upgrades.md: an upgrade, a rollback, and an upgrade with its activation."""
+
+    def activate_level():
+        return run_command(POOLFS, "upgrade", url, "--activate", *token, check=False)
+
+    install_release(POOLFS)
+    install_release(options.previous)
+    assert activate_level().returncode == 1, "the activation ignores the previous release"
+    install_release(POOLFS)
+    repeat_until(lambda: "raised the active level" in activate_level().stdout, "the activation")
+    repeat_until(
+        lambda: "active level is"
+        in run_command(options.previous, "status", url, *token, check=False).stderr,
+        "the refusal by the previous release",
+    )
+
+
+def start_procedure(procedure):
+    def run_procedure():
         try:
-            if not is_server and kind.startswith("long"):
-                flags[2 + index] = 2
-            result = inject_fault(kind, index)
-            if is_server:
-                time.sleep(0.5 * (options.pool == "replicated"))
-                wait_for_servers()
+            procedure()
+            record_event(procedure=procedure.__name__, end=time.monotonic())
         except Exception as exception:
-            record_event(problem=f"{kind} {index} at {start}: {exception!r}")
-        if not is_server:
-            flags[2 + index] = 0
-        record_event(fault=kind, index=index, start=start, end=time.monotonic(), result=result)
-        busy.discard(key)
+            record_event(problem=f"{procedure.__name__}: {exception!r}")
+
+    thread = threading.Thread(target=run_procedure, daemon=True)
+    thread.start()
+    return thread
 
 
 def start_client(host, role):
@@ -534,14 +605,15 @@ try:
             start_client(host, "observer")
     if options.fill:
         start_client(0, "fill")
+    procedures = [start_procedure(upgrade_pool)] if options.previous else []
     threads = [
-        threading.Thread(target=inject_faults, args=(end - 3,), daemon=True)
+        threading.Thread(target=inject_faults, args=(end - 3, procedures), daemon=True)
         for _ in range(options.fault_threads)
     ]
     for thread in threads:
         thread.start()
     time.sleep(max(0, end - time.monotonic()))
-    for thread in threads:
+    for thread in procedures + threads:
         thread.join()
     time.sleep(1)
     flags[0] = 1

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <thread>
@@ -5,6 +6,7 @@
 #include "admin/tree_placement.h"
 #include "cli/cache_output.h"
 #include "cli/command.h"
+#include "cli/progress_line.h"
 #include "cli/replication_output.h"
 #include "cli/report_output.h"
 #include "common/net/socket_address.h"
@@ -24,6 +26,8 @@ struct StatusArguments {
   PoolArguments pool;
   bool is_json = false;
   bool should_watch = false;
+  bool should_wait_for_redundancy = false;
+  std::chrono::milliseconds timeout{};
   std::chrono::milliseconds interval = std::chrono::seconds(2);
 };
 
@@ -265,9 +269,47 @@ Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
   return tl::make_unexpected(status.error());
 }
 
+Result<void> wait_for_redundancy(const StatusArguments& arguments, const TokenKey& key) {
+  constexpr std::chrono::milliseconds kPollPeriod{200};
+  const std::string& location = arguments.pool.location;
+  const auto make_single_copy_error = [&] {
+    return make_error(EINVAL, "{}: --wait-redundant needs the URL of a replicated pool", location);
+  };
+  if (!location.starts_with(kTcpScheme)) return make_single_copy_error();
+  const PoolUrl url = TRY(parse_pool_url(location));
+  const auto deadline = std::chrono::steady_clock::now() + arguments.timeout;
+  ProgressLine progress;
+  for (;; std::this_thread::sleep_for(kPollPeriod)) {
+    const std::vector<MemberReport> members = fetch_member_reports(url, key);
+    std::vector<std::string> warnings = list_member_warnings(members);
+    if (std::ranges::all_of(members, &MemberReport::is_redundant)) {
+      const auto layout = open_pool_with_timeout(arguments.pool).and_then([](const auto& pool) {
+        return fetch_layout(*pool);
+      });
+      if (layout || layout.error().code != EAGAIN) break;
+      warnings = {"the pool is not formatted yet"};
+    }
+    // No wait changes these two answers.
+    const Result<ReplicaStatus>& status = members.front().replicas.front().status;
+    if (!status && status.error().code == EACCES)
+      return add_error_context(location, status.error());
+    if (status && status->role == ReplicaRole::kUnreplicated && !url.is_ring())
+      return make_single_copy_error();
+    if (arguments.timeout.count() != 0 && std::chrono::steady_clock::now() > deadline) {
+      progress.clear_line();
+      return make_error(ETIMEDOUT, "{}: is not redundant after --timeout: {}", location,
+                        fmt::join(warnings, "; "));
+    }
+    progress.show_text("waiting, since " + warnings.back());
+  }
+  progress.clear_line();
+  return {};
+}
+
 Result<int> show_status(const StatusArguments& arguments) {
   const bool is_remote = arguments.pool.location.starts_with(kTcpScheme);
   const TokenKey key = TRY(load_token_key(is_remote ? arguments.pool.options.token_file : ""));
+  if (arguments.should_wait_for_redundancy) TRY(wait_for_redundancy(arguments, key));
   std::shared_ptr<Pool> pool;
   CacheTreeTable tree_table;
   while (true) {
@@ -289,6 +331,12 @@ void define_status(CLI::App& program) {
       command.add_flag("--watch", arguments->should_watch, "Repeat until interrupted");
   add_duration_option(command, "--interval", arguments->interval, "Time between two reports")
       ->needs(watch);
+  CLI::Option* wait =
+      command.add_flag("--wait-redundant", arguments->should_wait_for_redundancy,
+                       "First wait until the pool survives the failure of any one machine");
+  add_duration_option(command, "--timeout", arguments->timeout,
+                      "Fail if that takes longer (default: no limit)")
+      ->needs(wait);
   set_action(command, [arguments] { return show_status(*arguments); });
 }
 
