@@ -6,6 +6,7 @@
 #include "pool/partitioned/member_connection.h"
 #include "pool/partitioned/partitioned_pool.h"
 #include "pool/pool_url.h"
+#include "pool/remote/replicas/machine_client.h"
 
 namespace poolfs {
 namespace {
@@ -35,7 +36,14 @@ Result<std::shared_ptr<Pool>> open_remote_pool(const std::string& location, cons
                                                const RemotePoolOptions& options) {
   PoolUrl url = TRY(parse_pool_url(location));
   RemotePoolOptions member_options = options;
-  if (url.is_ring()) member_options.ring = std::make_shared<RingDirectory>(url.machines.size());
+  if (url.is_ring()) {
+    member_options.ring = std::make_shared<RingDirectory>(url.machines.size());
+    const MachineTable table = TRY(fetch_machine_table(url.machines, key));
+    member_options.ring->merge_table(table);
+    if (table.is_recorded()) url = {table.list_members()};
+    // The directory has the source of a move.
+    for (MemberAddresses& addresses : url.members) addresses.resize(2);
+  }
   std::vector<std::shared_ptr<Pool>> members;
   while (members.size() < url.members.size()) {
     const std::string member_url = format_member_url(url.members[members.size()]);

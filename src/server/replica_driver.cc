@@ -189,6 +189,11 @@ void ReplicaDriver::set_arbiters(std::vector<std::string> addresses) {
   arbiter_addresses_ = std::move(addresses);
 }
 
+void ReplicaDriver::set_assignment(const ReplicaAssignment& assignment) {
+  const Lock lock(*this);
+  replica_.set_assignment(assignment);
+}
+
 void ReplicaDriver::exclude_partner(uint64_t process_id) {
   const Lock lock(*this);
   replica_.exclude_partner(process_id);

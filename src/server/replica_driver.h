@@ -53,6 +53,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   // The outcome of the latest request to `address`.
   Result<void> get_link_result(const std::string& address);
   void set_arbiters(std::vector<std::string> addresses);
+  void set_assignment(const ReplicaAssignment& assignment);
   void exclude_partner(uint64_t process_id);
   // An event loop has had a queue for a long time. Takes no lock.
   void record_backlog() { has_backlog_.store(true, std::memory_order_relaxed); }

@@ -41,6 +41,7 @@ for option, default in dict(
     fault_threads=2,
     reconnect_timeout=15,
     machines=3,
+    spare_machines=0,  # The run adds these to the pool, and removes as many, again and again.
     previous="",  # The binary of the previous release, from which the run upgrades.
     owners=0,
     observers=0,
@@ -182,8 +183,12 @@ def start_host(index, is_replacement=False):
     raise RuntimeError(f"host {index} did not mount")
 
 
+def get_server_address(index):
+    return f"127.0.0.1:{SERVER_PORT + 20 * index}"
+
+
 def start_server(index):
-    address = f"127.0.0.1:{SERVER_PORT + 20 * index}"
+    address = get_server_address(index)
     arguments = ["--listen", address]
     if options.pool == "replicated":
         arguments = ["--machines", ",".join(addresses), "--this-machine", address, *mkfs_options]
@@ -483,6 +488,26 @@ def upgrade_pool():
     )
 
 
+def change_machines():
+    """Repeats each command until it succeeds, since a fault can make it refuse. Kills some."""
+
+    def run_change(action, indices):
+        command = [POOLFS, "machine", action, url, *map(get_server_address, indices), *token]
+        process = start_process("machine", command)
+        try:
+            process.is_stopped = True
+            return process.wait(generator.choice([generator.uniform(0, 2), 60])) == 0
+        except subprocess.TimeoutExpired:
+            stop_process(process)
+            return False
+
+    spare_indices = list(servers)[options.machines:]
+    while time.monotonic() < end:
+        repeat_until(lambda: run_change("add", spare_indices), f"the addition of {spare_indices}")
+        spare_indices = generator.sample(list(servers), options.spare_machines)
+        repeat_until(lambda: run_change("remove", spare_indices), f"the removal of {spare_indices}")
+
+
 def start_procedure(procedure):
     def run_procedure():
         try:
@@ -558,7 +583,7 @@ mkfs_options = [
     *options.mkfs.split(),
 ]
 server_count = {"mapped": 0, "tcp": 1}.get(options.pool, options.machines)
-addresses = [f"127.0.0.1:{SERVER_PORT + 20 * index}" for index in range(server_count)]
+addresses = [get_server_address(index) for index in range(server_count)]
 url = (
     "tcp://" + ("+" if options.pool == "replicated" else ",").join(addresses)
     if addresses
@@ -575,6 +600,8 @@ try:
     for index in range(server_count):
         start_server(index)
     wait_for_servers()
+    for index in range(options.spare_machines):
+        start_server(server_count + index)
     for index in range(options.hosts):
         start_host(index)
     root = mounts[0]
@@ -606,6 +633,7 @@ try:
     if options.fill:
         start_client(0, "fill")
     procedures = [start_procedure(upgrade_pool)] if options.previous else []
+    procedures += [start_procedure(change_machines)] if options.spare_machines else []
     threads = [
         threading.Thread(target=inject_faults, args=(end - 3, procedures), daemon=True)
         for _ in range(options.fault_threads)

@@ -10,14 +10,13 @@
 #include "common/units.h"
 #include "pool/pool_url.h"
 #include "server/server_metrics.h"
-#include "tools/replicas/machine_ring.h"
 #include "tools/replicas/ring_formatter.h"
+#include "tools/replicas/ring_machine.h"
 #include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 namespace {
 
-using ReplicaServices = std::vector<std::unique_ptr<ReplicaService>>;
 using StoppableTask = std::function<Result<void>(const std::stop_token&)>;
 
 constexpr std::chrono::milliseconds kMinFailoverTimeout{200};
@@ -42,11 +41,10 @@ sigset_t get_stop_signals() {
 }
 
 Result<int> serve_until_stopped(const ServeArguments& arguments, const std::string& url,
-                                const ReplicaServices& services,
-                                const StoppableTask& format_pool = {}) {
-  const auto list_replicas = [&services] {
+                                ReplicaGroup& group, std::vector<StoppableTask> tasks = {}) {
+  const auto list_replicas = [&group] {
     std::vector<ReplicaStatus> statuses;
-    for (const auto& service : services) {
+    for (const auto& service : group.list_services()) {
       service->visit_server(
           [&](MemoryServer& server) { statuses.push_back(server.get_replica()->get_status()); });
     }
@@ -61,25 +59,21 @@ Result<int> serve_until_stopped(const ServeArguments& arguments, const std::stri
   fmt::print("listening on {}\n", url);
   std::fflush(stdout);
 
-  const auto start_task = [](StoppableTask task, Result<void>& result) {
-    return std::jthread([task = std::move(task), &result](const std::stop_token& stop_token) {
-      if (task) result = task(stop_token);
-      if (!result) kill(getpid(), SIGTERM);
+  tasks.emplace_back(std::bind_front(&ReplicaGroup::maintain_replicas, &group));
+  std::vector<Result<void>> results(tasks.size());
+  std::vector<std::jthread> threads;
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    threads.emplace_back([&, index](const std::stop_token& stop_token) {
+      results[index] = tasks[index](stop_token);
+      if (!results[index]) kill(getpid(), SIGTERM);
     });
-  };
-  Result<void> maintenance_result;
-  Result<void> format_result;
-  std::jthread maintainer = start_task(
-      [&](const std::stop_token& stop_token) { return maintain_replicas(services, stop_token); },
-      maintenance_result);
-  std::jthread formatter = start_task(format_pool, format_result);
+  }
   const sigset_t signals = get_stop_signals();
   int signal_number = 0;
   sigwait(&signals, &signal_number);
-  formatter = {};
-  maintainer = {};
-  TRY(maintenance_result);
-  TRY(format_result);
+  for (std::jthread& thread : threads) thread.request_stop();
+  threads.clear();
+  for (const Result<void>& result : results) TRY(result);
   spdlog::info("stopping after {} batches, {} bytes received and {} bytes sent",
                statistics.batch_count.load(), statistics.received_bytes.load(),
                statistics.sent_bytes.load());
@@ -141,31 +135,38 @@ Result<void> check_existing_file(const ReplicaServiceOptions& options) {
   return {};
 }
 
-Result<int> serve_replicas(ServeArguments& arguments) {
-  const ServerOptions& server_options = arguments.options.server;
-  const TokenKey key =
-      TRY(load_token_key(server_options.token_file, server_options.second_token_file));
-  const bool is_ring = !arguments.ring.machines.empty();
-  std::vector<ReplicaServiceOptions> replicas = {arguments.options};
-  if (is_ring) {
-    TRY(plan_ring(arguments, key));
-    replicas = TRY(plan_ring_replicas(arguments.ring, arguments.options, key));
-  }
+Result<int> serve_replica(const ServeArguments& arguments, const TokenKey& key) {
+  TRY(check_existing_file(arguments.options));
+  ReplicaGroup group;
+  const auto service = std::make_shared<ReplicaService>(arguments.options, key);
+  TRY(service->restart_server());
+  group.add_service(service);
+  std::string url;
+  service->visit_server([&](MemoryServer& server) { url = server.get_url(); });
+  return serve_until_stopped(arguments, url, group);
+}
+
+Result<int> serve_ring(ServeArguments& arguments, const TokenKey& key) {
+  TRY(plan_ring(arguments, key));
+  MachineRecord record(arguments.pool_path, *arguments.options.server.process);
+  TRY(record.load_table(arguments.ring, key));
+  if (arguments.new_pool.partition_count <= 1)
+    arguments.ring.partition_count = static_cast<uint32_t>(record.get_table().partitions.size());
+  ReplicaGroup group;
+  RingMachine machine(arguments.ring, arguments.options, key, record, group);
+  const std::vector<ReplicaServiceOptions> replicas = machine.plan_first_replicas();
   for (const ReplicaServiceOptions& options : replicas) TRY(check_existing_file(options));
-  if (is_ring) TRY(check_reported_level(replicas.front(), key));
-  ReplicaServices services;
-  for (const ReplicaServiceOptions& options : replicas) {
-    TRY(services.emplace_back(std::make_unique<ReplicaService>(options, key))->restart_server());
+  TRY(check_reported_level({.pool_url = {record.get_table().list_members()}}, key));
+  TRY(machine.start_servers(replicas));
+  std::vector<StoppableTask> tasks = {std::bind_front(&RingMachine::follow_table, &machine)};
+  if (arguments.formatter && !replicas.empty() && replicas.front().member_index == 0 &&
+      replicas.front().create_member) {
+    tasks.emplace_back([&](const std::stop_token& stop_token) {
+      return arguments.formatter->ensure_formatted(replicas.front().pool_url.members, key,
+                                                   stop_token);
+    });
   }
-  std::string url = format_member_url(arguments.ring.machines);
-  if (!is_ring)
-    services.front()->visit_server([&](MemoryServer& server) { url = server.get_url(); });
-  const ReplicaServiceOptions& first_replica = replicas.front();
-  if (!arguments.formatter || first_replica.member_index != 0 || !first_replica.create_member)
-    return serve_until_stopped(arguments, url, services);
-  return serve_until_stopped(arguments, url, services, [&](const std::stop_token& stop_token) {
-    return arguments.formatter->ensure_formatted(first_replica.pool_url.members, key, stop_token);
-  });
+  return serve_until_stopped(arguments, format_member_url(arguments.ring.machines), group, tasks);
 }
 
 Result<int> serve_single_copy(const ServeArguments& arguments) {
@@ -182,7 +183,8 @@ Result<int> serve_single_copy(const ServeArguments& arguments) {
     spdlog::warn("{}", describe_error(pool_context.error()));
   }
   const auto server = TRY(MemoryServer::start(pool, options));
-  return serve_until_stopped(arguments, server->get_url(), {});
+  ReplicaGroup no_replicas;
+  return serve_until_stopped(arguments, server->get_url(), no_replicas);
 }
 
 Result<int> run_serve(ServeArguments& arguments) {
@@ -205,11 +207,15 @@ Result<int> run_serve(ServeArguments& arguments) {
   arguments.options.server.process = std::make_shared<ServerProcess>();
   if (arguments.pool_path.empty()) {
     const auto arbiter = TRY(MemoryServer::start(nullptr, arguments.options.server));
-    return serve_until_stopped(arguments, arbiter->get_url(), {});
+    ReplicaGroup no_replicas;
+    return serve_until_stopped(arguments, arbiter->get_url(), no_replicas);
   }
-  const bool is_single_copy =
-      arguments.ring.machines.empty() && arguments.options.peer_address.empty();
-  return is_single_copy ? serve_single_copy(arguments) : serve_replicas(arguments);
+  const bool is_ring = !arguments.ring.machines.empty();
+  if (!is_ring && arguments.options.peer_address.empty()) return serve_single_copy(arguments);
+  const ServerOptions& server_options = arguments.options.server;
+  const TokenKey key =
+      TRY(load_token_key(server_options.token_file, server_options.second_token_file));
+  return is_ring ? serve_ring(arguments, key) : serve_replica(arguments, key);
 }
 
 // Returns --listen.
@@ -268,7 +274,8 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
           ->excludes(listen);
   command
       .add_option("--this-machine", arguments.ring.own_machine,
-                  "This machine's entry of --machines (default: the one with a local address)")
+                  "This machine's entry of --machines, or its name for `machine add` (default: "
+                  "the one with a local address)")
       ->transform(make_address_transform(false))
       ->type_name("HOST[:PORT]")
       ->needs(machines);

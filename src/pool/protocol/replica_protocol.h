@@ -91,13 +91,15 @@ struct ReplicaStatusFields {
   // From level 1 on.
   uint64_t poller_count = 0;       // The open connections that have requested a status.
   uint64_t descriptor_budget = 0;  // This replica's share of its process's limit. 0 is unknown.
+  uint64_t table_version = 0;      // Of the machine table that this replica follows.
+  uint64_t is_leaving = 0;  // That table does not have this replica, or has it as a move's source.
 
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
-  bool can_accept_log() const {
-    return record.state <= FileState::kSole &&
-           (role == ReplicaRole::kUnassigned || role == ReplicaRole::kSuspended ||
-            is_claiming != 0);
+  // It neither serves nor receives a log.
+  bool is_idle() const {
+    return role == ReplicaRole::kUnassigned || role == ReplicaRole::kSuspended || is_claiming != 0;
   }
+  bool can_accept_log() const { return record.state <= FileState::kSole && is_idle(); }
   // True if a restore may have erased a promotion, which raises a term without the partner (rule
   // 14). A sole file still outranks an incomplete one, which counts as restored if it is new.
   bool is_history_uncertain(const ReplicaStatusFields& partner) const {

@@ -57,6 +57,9 @@ enum class FrameType : uint8_t {
   kLogPage,       // Between servers.
   kBatchRefusal,  // From a replica to a host.
   kBusyResult,    // From level 1 on. See BackupRoute.
+  // From level 1 on: pool/protocol/machine_protocol.h.
+  kMachineRequest,
+  kMachineReply,
 };
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.

@@ -98,7 +98,7 @@ Result<void> Replica::accept_ticket(const Frame& record) {
   store_record(record_);
   set_role(ReplicaRole::kBackup,
            fmt::format("it has caught up, and copied {} bytes", receiver_->get_copied_bytes()));
-  if (options_.prefers_primary_role) {
+  if (assignment_.prefers_primary_role) {
     state_.handover_reason = HandoverReason::kMove;
     state_.handover_expiry_tick = tick_count_ + options_.get_long_timeout();
   }

@@ -5,7 +5,15 @@ namespace poolfs {
 constexpr size_t kMaxPeerCount = 8;
 
 PeerTable::PeerTable(const ReplicaOptions& options) : options_(options) {
-  if (!options.peer_address.empty()) peers_.push_back({options.peer_address});
+  set_configured_address(options.peer_address);
+}
+
+void PeerTable::set_configured_address(const std::string& address) {
+  configured_address_ = address;
+  if (address.empty()) return;
+  auto peer = std::ranges::find(peers_, address, &Peer::address);
+  if (peer == peers_.end()) peer = peers_.insert(peer, {address});
+  std::rotate(peers_.begin(), peer, peer + 1);
 }
 
 std::vector<Peer> PeerTable::list_responsive_peers() const {
@@ -51,8 +59,9 @@ void PeerTable::handle_tick(uint64_t partner_id) {
       partner_address_ = peer.address;
   }
   std::erase_if(peers_, [&](const Peer& peer) {
-    return peer.silent_tick_count > options_.get_long_timeout() &&
-           peer.address != options_.peer_address && peer.address != partner_address_ &&
+    const bool is_replica = !peer.status || peer.status->role != ReplicaRole::kUnreplicated;
+    return (peer.silent_tick_count > options_.get_long_timeout() || !is_replica) &&
+           peer.address != configured_address_ && peer.address != partner_address_ &&
            (!peer.status || peer.status->record.replica_id != partner_id);
   });
 }

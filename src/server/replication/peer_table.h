@@ -20,17 +20,19 @@ class PeerTable {
   // The peers that have replied within the long timeout.
   std::vector<Peer> list_responsive_peers() const;
 
+  void set_configured_address(const std::string& address);
   void record_request(const std::string& address, uint64_t process_id);
   void record_status(const std::string& address, const ReplicaStatusFields& status);
   void record_failure(const std::string& address);
-  // Forgets the silent peers, except the configured one and the address of the replica
-  // `partner_id`.
+  // Forgets the silent peers and those that are no replica any more, except the configured one and
+  // the address of the replica `partner_id`.
   void handle_tick(uint64_t partner_id);
 
  private:
   const Peer* find_process(uint64_t process_id) const;
 
   const ReplicaOptions& options_;
+  std::string configured_address_;
   std::vector<Peer> peers_;  // The configured one first.
   // Stays known while its server returns with another file, and so with another replica ID.
   std::string partner_address_;

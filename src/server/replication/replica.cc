@@ -71,7 +71,9 @@ ReplicaStatus Replica::get_status() const {
                         .partner_process_id = partner_monitor_.get_process_id(),
                         .partner_state = partner_monitor_.get_state(),
                         .is_overloaded = tick_count_ < overload_expiry_tick_,
-                        .active_level = load_active_level()}};
+                        .active_level = load_active_level(),
+                        .table_version = assignment_.table_version,
+                        .is_leaving = assignment_.is_leaving}};
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
@@ -192,15 +194,26 @@ void Replica::handle_tick() {
   if (should_poll) poll_servers();
 }
 
-// A retired replica is a spare only until its replacement returns.
+void Replica::set_assignment(const ReplicaAssignment& assignment) {
+  assignment_ = assignment;
+  peers_.set_configured_address(assignment.peer_address);
+}
+
+// Rules 19 and 23. A retired replica is a spare only until its replacement returns.
 bool Replica::is_replacement(const ReplicaStatusFields& peer) const {
-  const auto is_retired_partner = [this](const Peer& other) {
-    return other.status && other.status->record.replica_id == record_.partner_id &&
-           other.status->is_retired != 0;
+  if (peer.table_version != assignment_.table_version || peer.is_leaving != 0) return false;
+  const auto has_partner_flag = [this](uint64_t ReplicaStatusFields::*flag) {
+    return std::ranges::any_of(peers_.get_peers(), [&](const Peer& other) {
+      return other.status && other.status->record.replica_id == record_.partner_id &&
+             *other.status.*flag != 0;
+    });
   };
-  return peer.is_newcomer() || (peer.can_accept_log() && peer.is_retired == 0 &&
-                                peer.record.replica_id != record_.partner_id &&
-                                std::ranges::any_of(peers_.get_peers(), is_retired_partner));
+  const bool is_third_replica =
+      peer.can_accept_log() && peer.record.replica_id != record_.partner_id;
+  if (is_third_replica && has_partner_flag(&ReplicaStatusFields::is_leaving)) return true;
+  if (assignment_.table_version != 0) return false;
+  return peer.is_newcomer() || (is_third_replica && peer.is_retired == 0 &&
+                                has_partner_flag(&ReplicaStatusFields::is_retired));
 }
 
 void Replica::poll_servers() {
@@ -213,6 +226,8 @@ void Replica::poll_servers() {
   }
   if (run_ && (run_->join_log_ || run_->backup_log_)) {
     const auto& log = run_->join_log_ ? run_->join_log_ : run_->backup_log_;
+    // The port of a replica closes when that moves, and a removed machine is stopped.
+    if (assignment_.table_version != 0) tickets_.discard_unlisted_arbiter();
     tickets_.poll_or_replace_arbiter(log->get_target_process_id());
   } else if (!tickets_.is_empty()) {
     tickets_.poll_arbiter();

@@ -42,6 +42,8 @@ class Replica {
   // 22).
   void exclude_partner(uint64_t process_id);
 
+  void set_assignment(const ReplicaAssignment& assignment);
+
   // For a primary that has verified the pages of `operations`. Calls `execute_writes` if they can
   // write, unless the batch is refused. Otherwise they have been executed. `written_regions` is the
   // result of list_written_regions().
@@ -165,6 +167,7 @@ class Replica {
   // It has handed over because no host reached it, and none has since. A move then waits (rule 17).
   bool is_cut_off_from_hosts_ = false;
   bool is_retired_ = false;
+  ReplicaAssignment assignment_{options_.peer_address, options_.prefers_primary_role};
   bool is_restored_ = file_.is_restored;
   uint64_t reported_mark_count_ = 0;
   uint64_t reported_final_mark_count_ = 0;

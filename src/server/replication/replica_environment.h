@@ -33,6 +33,15 @@ struct ReplicaOptions {
   uint32_t get_long_timeout() const { return 5 * timeout_tick_count; }
 };
 
+// What the machine table (pool/machine_table.h) says of a replica. See rule 23.
+struct ReplicaAssignment {
+  // These two replace those of ReplicaOptions.
+  std::string peer_address;
+  bool prefers_primary_role = false;
+  uint64_t table_version = 0;
+  bool is_leaving = false;
+};
+
 // The primary's end of a log: an ordered stream in both directions, which may break at any byte.
 // Destruction closes it, and may discard bytes.
 class LogStream {

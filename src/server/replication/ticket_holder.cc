@@ -4,7 +4,8 @@ namespace poolfs {
 
 bool TicketHolder::has_valid_ticket() const {
   return !tickets_.empty() && !is_claiming() && !is_arbiter_silent() &&
-         tickets_.back().id.run_id == arbiter_run_id_;
+         tickets_.back().id.run_id == arbiter_run_id_ &&
+         tickets_.back().arbiter_address == arbiter_address_;
 }
 
 bool TicketHolder::has_arbiter(uint64_t partner_process_id) const {
@@ -76,6 +77,10 @@ void TicketHolder::poll_or_replace_arbiter(uint64_t partner_process_id) {
     if (!addresses.empty()) select_arbiter(addresses[selection_count_++ % addresses.size()]);
   }
   poll_arbiter();
+}
+
+void TicketHolder::discard_unlisted_arbiter() {
+  if (std::ranges::count(environment_.list_arbiters(), arbiter_address_) == 0) select_arbiter("");
 }
 
 void TicketHolder::handle_failed_request(const std::string& address) {

@@ -37,6 +37,8 @@ class TicketHolder {
   // Call one of these in each poll period. The second also looks for another arbiter, if needed.
   void poll_arbiter();
   void poll_or_replace_arbiter(uint64_t partner_process_id);
+  // Makes that select another arbiter. The tickets stay until a new one is acknowledged.
+  void discard_unlisted_arbiter();
   Result<void> handle_reply(const std::string& address, const Frame& frame);
   void handle_failed_request(const std::string& address);
 

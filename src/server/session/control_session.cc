@@ -60,6 +60,10 @@ Result<ByteBuffer> ControlSession::handle_request(const Frame& request) {
     const std::scoped_lock lock(process_.arbiter_mutex);
     return process_.arbiter.handle_request(request);
   }
+  if (request.type == FrameType::kMachineRequest) {
+    if (process_.handle_machine_request) return process_.handle_machine_request(request);
+    return make_frame(FrameType::kRefusal, RefusalCause::kNotPrimary);
+  }
   if (replica_ != nullptr) {
     if (request.type == FrameType::kStatusRequest) replica_->add_address_handler(add_due_address_);
     return replica_->handle_request(request);

@@ -16,6 +16,8 @@ struct ServerProcess {
   Arbiter arbiter{generate_random_id()};  // Its run ID identifies the process.
   std::mutex registry_mutex{};
   std::set<SessionRegistry*> registries{};  // Their sessions share one limit of descriptors.
+  // Only of `serve --machines`. Thread-safe, and set before the first server starts.
+  std::function<Result<ByteBuffer>(const Frame&)> handle_machine_request{};
 };
 
 // The server's side of an authenticated connection with ConnectionPurpose::kControl. It carries

@@ -7,7 +7,6 @@
 #include "common/bits.h"
 #include "pool/partitioned/member_connection.h"
 #include "pool/remote/remote_pool.h"
-#include "pool/ring_placement.h"
 #include "tools/replicas/replication_report.h"
 
 namespace poolfs {
@@ -22,38 +21,15 @@ std::optional<SocketAddress> find_local_address(const std::string& address) {
   return std::nullopt;
 }
 
-Result<size_t> find_own_index(const RingOptions& ring,
-                              std::span<const std::string> machine_addresses) {
-  std::vector<size_t> indices;
-  for (size_t index = 0; index < machine_addresses.size(); ++index) {
-    if (ring.own_machine.empty() ? find_local_address(machine_addresses[index]).has_value()
-                                 : ring.own_machine == ring.machines[index]) {
-      indices.push_back(index);
-    }
+// Starts after the backup's machine, so that the partitions have different arbiters.
+std::vector<std::string> list_third_machines(const PartitionAssignment& assignment,
+                                             std::vector<std::string> machines) {
+  std::ranges::rotate(machines, std::ranges::find(machines, assignment.replicas[1].machine));
+  // The source of a move is listed last, and stays only if there is no other machine.
+  for (const ReplicaSite& site : assignment.list_sites()) {
+    if (machines.size() > 1) std::erase(machines, site.machine);
   }
-  if (indices.size() == 1) return indices.front();
-  return make_error(EINVAL,
-                    "{} of the machines {} is this one; give --this-machine one entry of the list",
-                    indices.empty() ? "none" : "more than one", fmt::join(ring.machines, ","));
-}
-
-// A machine's own name often resolves to a loopback address, so only a ring that is entirely local
-// listens on the addresses of its names.
-std::string choose_listen_address(const std::string& address, bool is_ring_local) {
-  if (is_ring_local) return address;
-  const std::optional<SocketAddress> local = find_local_address(address);
-  const bool is_ipv6 = local && local->storage.ss_family == AF_INET6;
-  return (is_ipv6 ? "[::]" : "0.0.0.0") + address.substr(remove_port(address).size());
-}
-
-std::vector<std::string> list_third_machines(const MemberPlacement& placement,
-                                             std::span<const std::string> machine_addresses) {
-  std::vector<std::string> addresses;
-  for (size_t distance = 1; distance < machine_addresses.size(); ++distance) {
-    const size_t index = (placement[1].machine_index + distance) % machine_addresses.size();
-    if (index != placement[0].machine_index) addresses.push_back(machine_addresses[index]);
-  }
-  return addresses;
+  return machines;
 }
 
 Result<void> check_machine_count(size_t count) {
@@ -129,15 +105,8 @@ Result<uint32_t> choose_partition_count(const RingOptions& ring, const std::file
   const auto machine_count = static_cast<uint32_t>(ring.machines.size());
   TRY(check_machine_count(machine_count));
   const uint32_t default_count = std::min(2 * machine_count, kMaxMemberCount);
-  // Every machine has the files 0 and 1, whatever the count.
-  for (const uint32_t file_index : {0, 1}) {
-    const auto superblock =
-        MappedPool::open_path(get_replica_path(path, file_index)).and_then([](const auto& pool) {
-          return fetch_unchecked_superblock(*pool);
-        });
-    if (superblock && has_valid_checksum(*superblock))
-      return superblock->is_partitioned() ? superblock->partitions.count : default_count;
-  }
+  if (const std::optional<Superblock> superblock = find_stored_superblock(path))
+    return superblock->is_partitioned() ? superblock->partitions.count : default_count;
   const PoolUrl first_members{TRY(expand_ring(ring.machines, machine_count))};
   for (const MemberReport& member :
        fetch_member_reports(first_members, key, {.is_from_server = true})) {
@@ -148,53 +117,75 @@ Result<uint32_t> choose_partition_count(const RingOptions& ring, const std::file
   return default_count;
 }
 
-Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
-    const RingOptions& ring, const ReplicaServiceOptions& common_options, const TokenKey& key) {
+// Until a replica moves, every machine has the files 0 and 1, whatever the partition count.
+std::optional<Superblock> find_stored_superblock(const std::filesystem::path& path) {
+  for (const uint32_t file_index : {0, 1}) {
+    const auto superblock =
+        MappedPool::open_path(get_replica_path(path, file_index)).and_then([](const auto& pool) {
+          return fetch_unchecked_superblock(*pool);
+        });
+    if (superblock && has_valid_checksum(*superblock)) return *superblock;
+  }
+  return std::nullopt;
+}
+
+Result<MachineTable> plan_initial_table(const RingOptions& ring) {
   const size_t count = ring.machines.size();
   TRY(check_machine_count(count));
   if (ring.partition_count < count) {
     return make_error(EINVAL, "--partitions is {}, but each of the {} machines needs one",
                       ring.partition_count, count);
   }
-  const std::vector<MemberAddresses> members =
-      TRY(expand_ring(ring.machines, ring.partition_count));
-  std::vector<std::string> machine_addresses(count);
-  for (size_t index = 0; index < count; ++index) {
-    machine_addresses[index] = TRY(get_replica_address(ring.machines[index], 0));
-  }
-  const size_t own_index = TRY(find_own_index(ring, machine_addresses));
-  const bool is_ring_local = std::ranges::all_of(machine_addresses, [](const std::string& address) {
-    return find_local_address(address).has_value();
-  });
-  const std::vector<MemberPlacement> placements =
-      compute_ring_placement(count, ring.partition_count);
-  std::vector<ReplicaServiceOptions> replicas;
-  for (uint32_t member_index = 0; member_index < placements.size(); ++member_index) {
-    const MemberPlacement& placement = placements[member_index];
-    const size_t replica_index = placement[0].machine_index == own_index ? 0 : 1;
-    if (placement[replica_index].machine_index != own_index) continue;
-    ReplicaServiceOptions& options = replicas.emplace_back(common_options);
-    options.file_index = static_cast<uint8_t>(placement[replica_index].file_index);
-    options.path = get_replica_path(common_options.path, options.file_index);
-    options.member_index = member_index;
-    options.pool_url = {members, ring.machines};
-    options.own_address = members[member_index][replica_index];
-    options.peer_address = members[member_index][1 - replica_index];
-    options.server.listen_address = choose_listen_address(options.own_address, is_ring_local);
-    options.arbiter_addresses = list_third_machines(placement, machine_addresses);
-    if (replica_index != 0) continue;
-    options.prefers_primary_role = true;
-    options.create_member = [ring, members, member_index, options, key] {
-      return member_index == 0 ? create_first_member(ring, members, options.path, key)
-                               : create_further_member(members[0], member_index, options, key);
-    };
-  }
+  TRY(expand_ring(ring.machines, ring.partition_count));  // Checks the ports.
+  return make_initial_table(ring.machines, ring.partition_count);
+}
+
+bool is_local_address(const std::string& address) {
+  return find_local_address(address).has_value();
+}
+
+// A machine's own name often resolves to a loopback address, so only a ring that is entirely local
+// listens on the addresses of its names.
+std::string choose_listen_address(const std::string& address,
+                                  std::span<const std::string> machines) {
+  if (std::ranges::all_of(machines, is_local_address)) return address;
+  const std::optional<SocketAddress> local = find_local_address(address);
+  const bool is_ipv6 = local && local->storage.ss_family == AF_INET6;
+  return (is_ipv6 ? "[::]" : "0.0.0.0") + address.substr(remove_port(address).size());
+}
+
+ReplicaServiceOptions plan_ring_replica(const RingOptions& ring, const MachineTable& table,
+                                        uint32_t partition_index, const ReplicaSite& site,
+                                        const ReplicaServiceOptions& common_options,
+                                        const TokenKey& key) {
+  const PartitionAssignment& assignment = table.partitions[partition_index];
+  const std::vector<std::string> machines = table.list_machines();
+  const std::vector<MemberAddresses> members = table.list_members();
+  ReplicaServiceOptions options = common_options;
+  options.file_index = static_cast<uint8_t>(site.file_index);
+  options.path = get_replica_path(common_options.path, site.file_index);
+  options.member_index = partition_index;
+  options.pool_url = {members};
+  options.table_version = table.get_version();
+  options.is_leaving = std::ranges::count(assignment.replicas, site) == 0;
+  options.prefers_primary_role = site == assignment.replicas[0];
+  const bool has_second_peer =
+      options.is_leaving ? assignment.target_index == 0 : options.prefers_primary_role;
+  options.own_address = site.get_address();
+  options.peer_address = assignment.replicas[has_second_peer ? 1 : 0].get_address();
+  options.server.listen_address = choose_listen_address(options.own_address, machines);
+  options.arbiter_addresses = list_third_machines(assignment, machines);
   // All replicas of a machine catch up at once, and their queues add up on its link.
-  for (ReplicaServiceOptions& options : replicas) {
-    options.copy_window_size /= divide_up(replicas.size(), 2);
-    options.server.primary_count = divide_up(replicas.size(), 2);
-  }
-  return replicas;
+  options.server.primary_count = divide_up(table.partitions.size(), machines.size());
+  options.copy_window_size /= options.server.primary_count;
+  if (table.is_recorded()) return options;
+  options.pool_url.machines = ring.machines;
+  if (!options.prefers_primary_role) return options;
+  options.create_member = [ring, members, partition_index, options, key] {
+    return partition_index == 0 ? create_first_member(ring, members, options.path, key)
+                                : create_further_member(members[0], partition_index, options, key);
+  };
+  return options;
 }
 
 }  // namespace poolfs

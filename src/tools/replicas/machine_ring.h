@@ -1,7 +1,9 @@
-// `poolfs serve --machines`: every machine runs the same command. Each has the replicas that
-// pool/ring_placement.h assigns to it, and is an arbiter for the other members.
+// `poolfs serve --machines`: every machine runs the same command. Each has the replicas that the
+// machine table assigns to it, and is an arbiter for the other members.
 #pragma once
 
+#include "format/superblock.h"
+#include "pool/machine_table.h"
 #include "tools/replicas/replica_service.h"
 
 namespace poolfs {
@@ -22,8 +24,22 @@ std::filesystem::path get_replica_path(const std::filesystem::path& path, uint32
 Result<uint32_t> choose_partition_count(const RingOptions& ring, const std::filesystem::path& path,
                                         const TokenKey& key);
 
-// Returns this machine's replicas, with the path and the other settings of `common_options`.
-Result<std::vector<ReplicaServiceOptions>> plan_ring_replicas(
-    const RingOptions& ring, const ReplicaServiceOptions& common_options, const TokenKey& key);
+// Returns the superblock of the file 0 or 1 of this machine, if one is intact.
+std::optional<Superblock> find_stored_superblock(const std::filesystem::path& path);
+
+// Returns the table that `ring` describes.
+Result<MachineTable> plan_initial_table(const RingOptions& ring);
+
+bool is_local_address(const std::string& address);
+// Returns the address on which this machine listens for `address`, in a ring of `machines`.
+std::string choose_listen_address(const std::string& address,
+                                  std::span<const std::string> machines);
+
+// Returns the settings of the replica at `site`, with the others of `common_options`. If `table`
+// does not assign the partition to `site`, the replica is leaving.
+ReplicaServiceOptions plan_ring_replica(const RingOptions& ring, const MachineTable& table,
+                                        uint32_t partition_index, const ReplicaSite& site,
+                                        const ReplicaServiceOptions& common_options,
+                                        const TokenKey& key);
 
 }  // namespace poolfs

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include "admin/pool_member.h"
-#include "common/thread/interruptible_sleep.h"
 #include "format/level_word.h"
 #include "pool/pool_url.h"
 #include "pool/remote/remote_pool.h"
@@ -15,11 +14,9 @@
 namespace poolfs {
 namespace {
 
-constexpr std::chrono::milliseconds kMaintenancePeriod{20};
 constexpr std::chrono::milliseconds kCreationRetryDelay{200};
 constexpr std::chrono::milliseconds kExclusionRetryDelay{500};
-constexpr std::chrono::milliseconds kLevelRetryDelay{500};
-constexpr std::chrono::seconds kWarningPeriod{10};
+constexpr std::chrono::seconds kWarningPeriod{60};
 constexpr std::chrono::seconds kFirstWarningDelay{3};
 
 Result<std::string> choose_own_address(const ReplicaServiceOptions& options) {
@@ -29,28 +26,6 @@ Result<std::string> choose_own_address(const ReplicaServiceOptions& options) {
   utsname names{};
   uname(&names);
   return fmt::format("{}:{}", names.nodename, port);
-}
-
-// A replica's other machines are also the arbiters of the other replicas of this process. So a
-// replacement machine with a new name becomes known as an arbiter.
-void update_arbiters(std::span<const std::unique_ptr<ReplicaService>> services) {
-  std::vector<std::pair<const ReplicaService*, std::string>> peers;
-  for (const auto& service : services) {
-    service->visit_server([&](MemoryServer& server) {
-      for (const Peer& peer : server.get_replica()->list_responsive_peers()) {
-        peers.emplace_back(service.get(), peer.address);
-      }
-    });
-  }
-  for (const auto& service : services) {
-    std::vector<std::string> addresses;
-    for (const auto& [owner, address] : peers) {
-      if (owner != service.get()) addresses.push_back(address);
-    }
-    std::ranges::copy(service->get_options().arbiter_addresses, std::back_inserter(addresses));
-    service->visit_server(
-        [&](MemoryServer& server) { server.get_replica()->set_arbiters(addresses); });
-  }
 }
 
 // True for a copy of the member of `peer` that has no role, and to which bytes were appended. The
@@ -74,6 +49,35 @@ Result<bool> check_reported_level(const ReplicaServiceOptions& options, const To
     TRY(levels.check_support(address, get_highest_level()));
   }
   return member.find_primary() != nullptr;
+}
+
+ReplicaServiceOptions ReplicaService::get_options() {
+  const std::scoped_lock lock(mutex_);
+  return options_;
+}
+
+std::vector<std::string> ReplicaService::list_arbiters() {
+  const std::scoped_lock lock(mutex_);
+  return options_.arbiter_addresses;
+}
+
+void ReplicaService::update_options(ReplicaServiceOptions options) {
+  const std::scoped_lock lock(maintenance_mutex_, mutex_);
+  options_ = std::move(options);
+  if (server_) apply_assignment();
+}
+
+void ReplicaService::apply_assignment() {
+  server_->get_replica()->set_assignment({options_.peer_address, options_.prefers_primary_role,
+                                          options_.table_version, options_.is_leaving});
+}
+
+bool ReplicaService::try_stop_server(uint64_t state_id) {
+  const std::scoped_lock lock(maintenance_mutex_, mutex_);
+  if (!server_ || server_->get_replica()->get_status().state_id != state_id) return false;
+  server_.reset();
+  is_stopped_ = true;
+  return true;
 }
 
 Result<void> ReplicaService::restart_server() {
@@ -105,6 +109,7 @@ Result<void> ReplicaService::restart_server() {
       options_.busy_batch_rate, std::chrono::seconds(options_.server.primary_count) / kTickPeriod);
   server_ = TRY(MemoryServer::start_replica(stored.pool, options_.server, key_, configuration));
   server_->get_replica()->set_arbiters(options_.arbiter_addresses);
+  apply_assignment();
   return {};
 }
 
@@ -114,6 +119,8 @@ void ReplicaService::visit_server(const std::function<void(MemoryServer&)>& visi
 }
 
 Result<void> ReplicaService::maintain_replica() {
+  const std::scoped_lock lock(maintenance_mutex_);
+  if (is_stopped_) return {};
   if (!server_) return restart_server();
   ReplicaDriver& replica = *server_->get_replica();
   const ReplicaStatus status = replica.get_status();
@@ -133,6 +140,8 @@ Result<void> ReplicaService::maintain_replica() {
   if (server_->has_pool() || had_file_ != exists(options_.path, error)) return restart_server();
 
   for (const Peer& peer : peers) {
+    // Rule 23: a later table may not have this replica.
+    if (options_.is_leaving || peer.status->table_version > options_.table_version) continue;
     const ReplicaRole role = peer.status->role;
     if ((role == ReplicaRole::kPrimary || role == ReplicaRole::kBackup) &&
         check_peer(status, *peer.status)) {
@@ -241,7 +250,7 @@ void ReplicaService::report_wait(const ReplicaStatus& status, std::span<const Pe
     report_time_ = now + kFirstWarningDelay;
   }
   if (now < report_time_ || status.record.state == FileState::kAbsent) return;
-  report_time_ = now + 6 * kWarningPeriod;
+  report_time_ = now + kWarningPeriod;
   const auto is_uncertain = [&](const Peer& peer) {
     return status.is_history_uncertain(*peer.status);
   };
@@ -263,7 +272,8 @@ void ReplicaService::report_spare(const ReplicaStatus& status, std::span<const P
   const auto has_partner = [](const Peer& peer) {
     return peer.status->backup_log_id != 0 || peer.status->role == ReplicaRole::kBackup;
   };
-  if (status.is_retired == 0 || std::ranges::none_of(peers, has_partner) ||
+  if (status.is_retired == 0 || status.table_version != 0 ||
+      std::ranges::none_of(peers, has_partner) ||
       std::exchange(spare_state_id_, status.state_id) == status.state_id) {
     return;
   }
@@ -272,46 +282,6 @@ void ReplicaService::report_spare(const ReplicaStatus& status, std::span<const P
       "server, "
       "remove this file, and start the server again",
       options_.path.string());
-}
-
-Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> services,
-                               const std::stop_token& stop_token) {
-  if (services.empty()) return {};
-  std::stop_source stop_source;
-  const std::stop_callback forwarder(stop_token, [&] { stop_source.request_stop(); });
-  std::atomic<bool> has_had_role = false;
-  Result<void> first_failure;
-  const auto maintain_service = [&](ReplicaService& service) {
-    std::chrono::milliseconds delay = kMaintenancePeriod;
-    while (sleep_unless_stopped(delay, stop_source.get_token())) {
-      service.visit_server([&](MemoryServer& server) {
-        if (server.get_replica()->get_status().role != ReplicaRole::kUnassigned)
-          has_had_role = true;
-      });
-      const Result<void> result = service.maintain_replica();
-      delay = result ? kMaintenancePeriod : kWarningPeriod;
-      if (!result && (has_had_role || result.error().code == EAGAIN)) {
-        spdlog::error("{}", describe_error(result.error()));
-      } else if (!result && stop_source.request_stop()) {
-        first_failure = result;
-      }
-    }
-  };
-  // One answer of the primary suffices, since no level is activated while this server runs.
-  const auto confirm_level = [&](const ReplicaService& service) {
-    Result<bool> is_confirmed = false;
-    while (is_confirmed == false && sleep_unless_stopped(kLevelRetryDelay, stop_source.get_token()))
-      is_confirmed = check_reported_level(service.get_options(), service.get_key());
-    if (!is_confirmed && stop_source.request_stop())
-      first_failure = tl::unexpected(is_confirmed.error());
-  };
-  std::vector<std::jthread> threads;
-  threads.emplace_back(confirm_level, std::cref(*services.front()));
-  for (const auto& service : services) threads.emplace_back(maintain_service, std::ref(*service));
-  while (sleep_unless_stopped(kMaintenancePeriod, stop_source.get_token()))
-    update_arbiters(services);
-  threads.clear();
-  return first_failure;
 }
 
 }  // namespace poolfs

@@ -18,6 +18,9 @@ struct ReplicaServiceOptions {
   std::optional<uint32_t> member_index{};  // If set, the file must be this member.
   uint8_t file_index = kNoFileIndex;
   bool prefers_primary_role = false;
+  // As in ReplicaAssignment.
+  uint64_t table_version = 0;
+  bool is_leaving = false;
   std::chrono::milliseconds failover_timeout{400};
   uint64_t copy_window_size = uint64_t{1} << 20;
   uint64_t busy_batch_rate = 6000;  // Per second, of all primaries of this process. 0 is infinite.
@@ -31,18 +34,26 @@ struct ReplicaServiceOptions {
 class ReplicaService {
  public:
   ReplicaService(ReplicaServiceOptions options, const TokenKey& key)
-      : options_(std::move(options)), key_(key) {}
+      : key_(key), options_(std::move(options)) {}
 
-  const ReplicaServiceOptions& get_options() const { return options_; }
+  // All public functions are thread-safe.
+  ReplicaServiceOptions get_options();
+  std::vector<std::string> list_arbiters();
   const TokenKey& get_key() const { return key_; }
+  // The path and the own address must stay the same.
+  void update_options(ReplicaServiceOptions options);
+  // Stops the server for good, unless its role has changed since it had `state_id`.
+  bool try_stop_server(uint64_t state_id);
   // Opens the file again, and returns once the server listens.
   Result<void> restart_server();
   // Call this periodically. It fails for a wrong configuration, or if it cannot create the file.
   Result<void> maintain_replica();
-  // Thread-safe. Does nothing after restart_server() has failed.
+  // Does nothing while there is no server.
   void visit_server(const std::function<void(MemoryServer&)>& visit);
 
  private:
+  // Requires `mutex_` and a server.
+  void apply_assignment();
   Result<void> check_peer(const ReplicaStatus& status, const ReplicaStatusFields& peer) const;
   Result<void> check_configured_peer(const ReplicaStatus& status, std::span<const Peer> peers);
   Result<void> prepare_file(const Peer& peer);
@@ -52,9 +63,12 @@ class ReplicaService {
   void report_wait(const ReplicaStatus& status, std::span<const Peer> peers);
   void report_spare(const ReplicaStatus& status, std::span<const Peer> peers);
 
-  const ReplicaServiceOptions options_;
   const TokenKey key_;
+  // A change of `options_` or `is_stopped_` takes both mutexes, in this order.
+  std::mutex maintenance_mutex_;
   std::mutex mutex_;  // Guards changes of `server_`.
+  ReplicaServiceOptions options_;
+  bool is_stopped_ = false;
   std::unique_ptr<MemoryServer> server_;
   bool had_file_ = false;  // At the latest restart_server().
   bool was_peer_absent_ = false;
@@ -71,10 +85,5 @@ class ReplicaService {
 // Asks the servers of member 0, or the peer if `options` names no pool, for the active level. Fails
 // with EPROTONOSUPPORT if this program lacks it. Returns true if the primary has answered.
 Result<bool> check_reported_level(const ReplicaServiceOptions& options, const TokenKey& key);
-
-// Maintains the replicas of this process until `stop_token` stops, or check_reported_level() fails.
-// Any other error ends that only while no replica has had a role, and is otherwise logged.
-Result<void> maintain_replicas(std::span<const std::unique_ptr<ReplicaService>> services,
-                               const std::stop_token& stop_token);
 
 }  // namespace poolfs

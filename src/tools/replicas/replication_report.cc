@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "pool/remote/replicas/control_client.h"
+#include "pool/remote/replicas/machine_client.h"
 
 namespace poolfs {
 namespace {
@@ -135,6 +135,10 @@ MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKe
 
 std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKey& key,
                                                const ReportOptions& options) {
+  if (url.is_ring()) {
+    const MachineTable table = fetch_machine_table(url.machines, key).value_or(MachineTable());
+    if (table.is_recorded()) return fetch_member_reports({table.list_members()}, key, options);
+  }
   std::vector<std::future<MemberReport>> futures;
   for (const MemberAddresses& addresses : url.members) {
     futures.push_back(std::async(std::launch::async, fetch_member_report, addresses, key, options));

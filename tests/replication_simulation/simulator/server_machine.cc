@@ -9,6 +9,7 @@ namespace {
 
 // Longer than the hosts' poll period, as for a pool of a real size.
 constexpr Duration kFirstAllocationTime = 400ms;
+constexpr Duration kRemovalDelay = 500ms;  // As in RingMachine.
 constexpr size_t kDirtyFlagIndex = to_integer(kDirtyFlagOffset) / sizeof(Word);
 constexpr PoolOffset kChecksumAddress = get_high_water_mark_address(0);
 
@@ -62,7 +63,7 @@ std::optional<ReplicaStatus> ServerMachine::get_status() const {
 }
 
 void ServerMachine::start_process() {
-  if (process_) return;
+  if (process_ || is_removed_) return;
   network_.write_trace(node_.name, "starts");
   if (is_file_damaged_) file_.clear();
   start_server(
@@ -96,6 +97,7 @@ void ServerMachine::start_server(std::shared_ptr<ServerProcess> shared_state) {
   process_->context.replica =
       std::make_unique<SimulatedDriver>(configuration, network_, machines_, node_, step_count_);
   process_->get_driver().set_arbiters(options_.arbiter_addresses);
+  process_->get_driver().set_assignment(assignment_);
   network_.start_timer(node_, process_, network_.choose_duration(1ms), [this] { handle_tick(); });
 }
 
@@ -119,12 +121,39 @@ void ServerMachine::handle_tick() {
     // The pool has no other member whose state could prevent this.
     replica.exclude_partner(replica.get_status().partner_process_id);
   });
-  if (file_.empty() || is_file_damaged_) maintain_file();
+  follow_assignment();
+  if (process_ && (file_.empty() || is_file_damaged_)) maintain_file();
+}
+
+void ServerMachine::schedule_assignment(ReplicaAssignment assignment, Duration delay,
+                                        std::function<bool()> has_two_copies) {
+  next_assignment_ = std::move(assignment);
+  assignment_time_ = network_.get_time() + delay;
+  has_two_copies_ = std::move(has_two_copies);
+}
+
+void ServerMachine::follow_assignment() {
+  if (next_assignment_ && network_.get_time() >= assignment_time_) {
+    assignment_ = *std::exchange(next_assignment_, {});
+    process_->get_driver().set_assignment(assignment_);
+  }
+  if (!assignment_.is_leaving || !get_status()->is_idle())
+    removal_time_ = network_.get_time() + kRemovalDelay;
+  if (network_.get_time() < removal_time_ || !has_two_copies_()) {
+    return;
+  }
+  stop_process();
+  replace_file({});
+  is_removed_ = true;
+  network_.write_trace(node_.name, "has removed its replica");
+  network_.count_event("has removed its replica");
 }
 
 // Like ReplicaService::maintain_replica(). The restarted server keeps its arbiter.
 void ServerMachine::maintain_file() {
-  const auto has_role = [](const Peer& peer) {
+  const auto has_role = [this](const Peer& peer) {
+    if (assignment_.is_leaving || peer.status->table_version > assignment_.table_version)
+      return false;
     return peer.status->role == ReplicaRole::kPrimary || peer.status->role == ReplicaRole::kBackup;
   };
   if (std::ranges::none_of(process_->get_driver().list_responsive_peers(), has_role)) return;

@@ -60,6 +60,12 @@ class ServerMachine {
   // Like `poolfs fsck`, for a running replica.
   Result<ScrubReply> scrub_file(ScrubMode mode);
 
+  // The machine learns `assignment` after `delay`, and keeps it through restarts. Like RingMachine,
+  // it removes an idle leaving replica once `has_two_copies` returns true.
+  void schedule_assignment(ReplicaAssignment assignment, Duration delay,
+                           std::function<bool()> has_two_copies);
+  bool is_removed() const { return is_removed_; }
+
   // As if requests queued in the server.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
@@ -77,6 +83,7 @@ class ServerMachine {
   PoolMemory get_memory() { return {std::as_writable_bytes(std::span(file_)), false}; }
   void start_server(std::shared_ptr<ServerProcess> shared_state);
   void handle_tick();
+  void follow_assignment();
   void maintain_file();
   void add_connection(const Node& client, const std::shared_ptr<Socket>& socket,
                       uint64_t control_id);
@@ -90,6 +97,13 @@ class ServerMachine {
   std::vector<uint64_t> sums_file_;
   bool is_file_damaged_ = false;
   bool is_overloaded_ = false;
+  ReplicaAssignment assignment_{options_.replica.peer_address,
+                                options_.replica.prefers_primary_role};
+  std::optional<ReplicaAssignment> next_assignment_;
+  Duration assignment_time_{};
+  std::function<bool()> has_two_copies_;
+  Duration removal_time_{};
+  bool is_removed_ = false;
   const Word local_word_;               // The content of the file's dirty flag and trailer.
   Duration remaining_allocation_time_;  // Of the first file of a machine with a new address.
   uint64_t step_count_ = 0;

@@ -16,12 +16,15 @@ struct Scenario {
   std::string retained_machine{};
   bool has_preferred_primary = false;
   size_t arbiter_count = 1;
+  // If not empty, a machine table orders the move. This machine learns of the table last.
+  std::string last_informed_machine{};
   // Begins at the hosts' first success after the restart, when they may not know the backup yet.
   bool starts_early = false;
 };
 
 std::vector<Scenario> add_early_variants(std::vector<Scenario> scenarios) {
   for (Scenario variant : std::vector(scenarios)) {
+    if (!variant.last_informed_machine.empty()) continue;  // For the time of the sweep.
     if (variant.name == "steady") variant.final_event = "confirmed";  // By either replica.
     variant.name += "_early";
     variant.starts_early = true;
@@ -31,6 +34,7 @@ std::vector<Scenario> add_early_variants(std::vector<Scenario> scenarios) {
 }
 
 const std::vector<Scenario>& get_scenarios() {
+  constexpr const char* kRemoval = "has removed its replica";
   static const std::vector<Scenario> scenarios = add_early_variants({
       {"steady", 150ms, "write is confirmed by the backup"},
       {"primary_failover", 600ms, "won the ticket", {{"server0", "crash"}}},
@@ -59,6 +63,17 @@ const std::vector<Scenario>& get_scenarios() {
        2},
       {"backup_move", 800ms, "a new replica has replaced it", {}, false, "server0"},
       {"primary_move", 1200ms, "a new replica has replaced it", {}, false, "server1", true},
+      {"table_backup_move", 1400ms, kRemoval, {}, false, "server0", false, 1, "server0"},
+      {"table_primary_move", 1800ms, kRemoval, {}, false, "server1", true, 1, "server0"},
+      {"table_move_off_lost_machine",
+       1300ms,
+       "it has caught up",
+       {{"server1", "crash"}},
+       false,
+       "server0",
+       false,
+       1,
+       "server1"},
   });
   return scenarios;
 }
@@ -125,6 +140,7 @@ class ScenarioRun {
     if (!is_single_fault && has_lost_file_) {
       TRY(check_safety_after_file_loss(cluster_));
     } else {
+      if (!scenario_.last_informed_machine.empty()) TRY(wait_for_source_removal());
       TRY(check_final_failover(cluster_));
     }
     return network.get_event_counts();
@@ -182,7 +198,36 @@ class ScenarioRun {
       if (scenario_.is_repaired_at_once) fault.repair_machine();
     }
     if (!scenario_.retained_machine.empty()) cluster_.add_replica(scenario_.retained_machine);
+    if (!scenario_.last_informed_machine.empty()) publish_table();
     return {};
+  }
+
+  std::string get_source_address() const {
+    return scenario_.retained_machine == "server0" ? "server1" : "server0";
+  }
+
+  // The last machine learns of the table only after server2 has begun to poll with a file.
+  void publish_table() {
+    const std::string& retained_machine = scenario_.retained_machine;
+    for (const char* address : {"server0", "server1", "server2"}) {
+      cluster_.get_machines().at(address).schedule_assignment(
+          {address == retained_machine ? "server2" : retained_machine,
+           scenario_.has_preferred_primary && address != retained_machine, 1,
+           address == get_source_address()},
+          address == scenario_.last_informed_machine ? 550ms : 0ms,
+          std::bind_front(&ScenarioRun::is_redundant_without_source, this));
+    }
+  }
+
+  bool is_redundant_without_source() {
+    const std::optional<RedundantPair> pair = cluster_.find_redundant_pair();
+    return pair && pair->primary->get_address() != get_source_address() &&
+           pair->backup->get_address() != get_source_address();
+  }
+
+  Result<void> wait_for_source_removal() {
+    const ServerMachine& source = cluster_.get_machines().at(get_source_address());
+    return cluster_.run_until([&] { return source.is_removed(); }, 10s, "the end of the move");
   }
 
   const Scenario& scenario_;

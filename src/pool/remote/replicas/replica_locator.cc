@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "pool/remote/replicas/machine_client.h"
+
 namespace poolfs {
 namespace {
 
@@ -46,6 +48,8 @@ ReplicaLocator::ReplicaLocator(const std::vector<std::string>& addresses, const 
     : key_(key), ring_(std::move(ring)), scheduler_(std::move(scheduler)) {
   const std::scoped_lock lock(mutex_);
   for (const std::string& address : addresses) add_server(address, true);
+  if (const auto source = ring_ ? ring_->find_move_source(addresses) : std::nullopt)
+    add_server(*source, false);
 }
 
 ReplicaLocator::~ReplicaLocator() {
@@ -200,6 +204,10 @@ void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_tok
   Result<ReplicaStatus> status = client.fetch_status({.is_stalled = is_stalled()}, stop_token);
   if (status || status.error().code == ETIMEDOUT)
     server.round_trip.record_sample(client.get_latest_wait_time());
+  if (status && ring_ && status->table_version > ring_->get_table_version()) {
+    if (const auto reply = send_machine_request(client, {}, stop_token))
+      ring_->merge_table(reply->table);
+  }
   const std::scoped_lock lock(mutex_);
   if (status) {
     if (!identity_.is_known()) identity_ = status->identity;

@@ -9,6 +9,25 @@ void RingDirectory::set_partition_count(size_t partition_count) {
   placements_ = compute_ring_placement(machines_.size(), partition_count);
 }
 
+void RingDirectory::merge_table(const MachineTable& table) {
+  const std::scoped_lock lock(mutex_);
+  std::ignore = table_.merge_table(table);
+}
+
+uint64_t RingDirectory::get_table_version() {
+  const std::scoped_lock lock(mutex_);
+  return table_.get_version();
+}
+
+std::optional<std::string> RingDirectory::find_move_source(const MemberAddresses& addresses) {
+  const std::scoped_lock lock(mutex_);
+  for (const PartitionAssignment& assignment : table_.partitions) {
+    if (assignment.is_moving() && assignment.replicas[0].get_address() == addresses.front())
+      return assignment.list_addresses().back();
+  }
+  return std::nullopt;
+}
+
 void RingDirectory::record_replica(uint32_t member_index, uint32_t file_index,
                                    const std::string& address) {
   const auto parts = split_address(address);
@@ -22,6 +41,8 @@ void RingDirectory::record_replica(uint32_t member_index, uint32_t file_index,
 
 MemberAddresses RingDirectory::list_replicas(uint32_t member_index) {
   const std::scoped_lock lock(mutex_);
+  if (member_index < table_.partitions.size())
+    return table_.partitions[member_index].list_addresses();
   if (member_index >= placements_.size()) return {};
   MemberAddresses addresses;
   for (const auto& [machine_index, file_index] : placements_[member_index]) {

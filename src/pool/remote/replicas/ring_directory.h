@@ -5,7 +5,7 @@
 
 #include <mutex>
 
-#include "pool/pool_url.h"
+#include "pool/machine_table.h"
 #include "pool/ring_placement.h"
 
 namespace poolfs {
@@ -17,6 +17,11 @@ class RingDirectory {
 
   // Until this call, the pool has one member.
   void set_partition_count(size_t partition_count);
+  // A recorded table replaces the placement. Ignores one of another pool.
+  void merge_table(const MachineTable& table);
+  uint64_t get_table_version();
+  // Returns the address of the replica that a move replaces by one of `addresses`.
+  std::optional<std::string> find_move_source(const MemberAddresses& addresses);
   // Ignores a replica that the placement does not have.
   void record_replica(uint32_t member_index, uint32_t file_index, const std::string& address);
   MemberAddresses list_replicas(uint32_t member_index);
@@ -25,6 +30,7 @@ class RingDirectory {
   std::mutex mutex_;
   std::vector<MemberPlacement> placements_;
   std::vector<std::string> machines_;  // Each is empty until one of its replicas is recorded.
+  MachineTable table_;
 };
 
 }  // namespace poolfs

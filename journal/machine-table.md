@@ -1,0 +1,47 @@
+# The machine table
+
+## The problem
+
+The placement of replicas was a function of `--machines`, so the machine count was fixed. A fourth machine that listed itself computed another placement,
+created a file, and exited with a message about `--partitions`. The replication protocol could already move one replica with two copies throughout (rule 19).
+What was missing was a record of where each replica belongs, which servers need before any partition has a primary.
+
+## Where the record lives
+
+| Option | For | Against |
+|---|---|---|
+| Words of partition 0 | One CAS orders concurrent commands | 64 partitions with three addresses need about 6 kB, and about 400 bytes are spare. A server needs the record before partition 0 serves, so each would keep a copy anyway |
+| A file in the pool | No size limit | The same copy, and a full pool could not be extended |
+| No record: each machine knows only its own replicas | No agreement at all | A reboot empties `/dev/shm`. A removed machine could not tell that it is removed, and an empty replica replaces a working one |
+| One table with one version on every server | Simple | Two commands on the sides of a network partition would discard each other's finished moves |
+| **One table with a version for each partition** | Merges commute, so no consensus is needed | A move cannot depend on another partition's |
+
+The last one was chosen. It is safe without consensus, because the table never decides which file is current. A file is removed only after its server has seen two other current copies (rule 24).
+
+## Decisions
+
+- **A port never serves two partitions.** A host does not check the member again when it reconnects to the address of a primary. If a paused host resumed after that port had been given to another partition, its batches would go there.
+  So a moved replica of partition *N* has file index *F* + *N*. That costs a range of 12 ports in place of 4, with eight partitions.
+- **Only a leaving replica is replaced** (rule 23). Before, any empty replica replaced the primary's backup. After a few moves, replicas poll addresses that they remember, and the wrong one of a pair could be retired.
+- **Servers only pull the table.** A machine that is removed may wait for another pool, and must not be sent this one's.
+- **The default stays two partitions for each machine.** Eight partitions give each of eight machines one primary and one backup, half of what each of four has.
+  Four for each machine would help at 6 and 7 machines (3 of 16 primaries against 2 of 8), but would double each host's connections in every pool.
+  The previous release also derives the count from `--machines`, so another default would split a pool during a rolling upgrade.
+
+## What the tests found
+
+The simulator's sweep got three scenarios with a table. With their early variants, which the test leaves out, they have 19,380 cases.
+
+1. The first version removed a source only when it was unassigned. **664 cases never finished the move**: a source that has lost the ticket stays a candidate, and nobody joins it any more. Any idle role now counts.
+2. 184 cases then lost the pool. That was the simulator's fault: it counted the source's own cached status as one of the two other copies. The server proves with its unchanged state ID that they are others.
+3. In 6 cases, hosts that could not reach the replica that stays never learned the target's address, since the source was removed 30 ms after its retirement.
+   A model of the hosts' fetch of the table did not help, because the source had learned the table last. The source now stays for 500 ms, and no case fails.
+
+On real servers, `machine add` waited for redundancy for ever in 3 of about 10 runs. A pair had chosen the port of another partition's replica as its arbiter, and that replica moved.
+The primary then reached the same process on another port, and kept its ticket, since it compared only run IDs. Its backup still had the closed port, and could not have failed over.
+A ticket is now valid only with its own address. With a table, only the machines' own ports are arbiters, and any other is replaced before it closes.
+
+A greedy removal gave one machine 3 primaries where 2 were possible, in pools of 4, 6 and 16 machines. The least loaded machine had the backup of the very partition that was to move.
+Such a backup now becomes the primary, and the target gets the backup.
+
+Writing the manual showed a dead end. With one of three machines lost, `remove` was refused for leaving two, and `add` for the silent machine. `remove --add` does both.

@@ -1,0 +1,319 @@
+#include "tools/replicas/machine_change.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <thread>
+
+#include "common/net/socket_address.h"
+#include "common/units.h"
+#include "pool/remote/replicas/machine_client.h"
+
+namespace poolfs {
+namespace {
+
+constexpr std::chrono::milliseconds kPollPeriod{50};
+// The machines also pass the table on, so one that does not answer need not delay a move.
+constexpr std::chrono::milliseconds kPublicationGracePeriod{100};
+// A replica needs further space for its sums file.
+constexpr uint64_t kSpareSizeDivisor = 100;
+
+const ReplicaStatus* find_any_primary(std::span<const MemberReport> members) {
+  for (const MemberReport& member : members) {
+    if (const ReplicaStatus* primary = member.find_primary()) return primary;
+  }
+  return nullptr;
+}
+
+bool is_current(const MemberReport& member, const ReplicaReport& replica) {
+  return replica.status &&
+         (&*replica.status == member.find_primary() || &*replica.status == member.find_backup());
+}
+
+// A machine may have been replaced under a new name, and a URL may name a machine differently than
+// its server does.
+Result<MachineTable> discover_table(const PoolUrl& url, const TokenKey& key) {
+  const std::vector<MemberReport> members = fetch_member_reports(url, key);
+  const ReplicaStatus* primary = find_any_primary(members);
+  if (primary == nullptr) {
+    return make_error(EHOSTDOWN, "no partition has a primary; `poolfs status` shows each server");
+  }
+  if (primary->identity.is_partitioned == 0) {
+    return make_error(ENOTSUP,
+                      "the pool has no partitions; create a new pool, and copy the files with "
+                      "`poolfs export` and `import`");
+  }
+  MachineTable table = TRY(make_initial_table(url.machines, primary->identity.member_count));
+  table.pool_id = primary->identity.pool_id;
+  std::map<std::string, std::string> current_addresses;
+  for (size_t index = 0; index < members.size(); ++index) {
+    for (const ReplicaSite& site : table.partitions.at(index).replicas) {
+      for (const ReplicaReport& replica : members[index].replicas) {
+        if (!is_current(members[index], replica) || replica.status->file_index != site.file_index)
+          continue;
+        const uint16_t port = TRY(split_address(replica.address)).port;
+        current_addresses[site.machine] = replace_port(replica.address, port - site.file_index);
+      }
+    }
+  }
+  for (auto& [listed_name, address] : current_addresses) {
+    const Result<MachineMessage> reply = exchange_machine_table(address, key, {});
+    if (!reply) return add_error_context(address, reply.error());
+    if (reply->table.list_machines().size() != url.machines.size()) {
+      return make_error(EINVAL, "the URL lists {} machines, but `--machines` of {} lists {}",
+                        url.machines.size(), address, reply->table.list_machines().size());
+    }
+    address = reply->machine;
+  }
+  for (PartitionAssignment& assignment : table.partitions) {
+    for (ReplicaSite& site : assignment.replicas) {
+      if (current_addresses.contains(site.machine)) site.machine = current_addresses[site.machine];
+    }
+  }
+  return table;
+}
+
+Result<std::string> resolve_added_machine(const std::string& machine, const TokenKey& key) {
+  const Result<MachineMessage> reply = exchange_machine_table(machine, key, {});
+  if (!reply) {
+    return make_error(reply.error().code, "{}: {}; start `poolfs serve --machines` there first",
+                      machine, describe_error(reply.error()));
+  }
+  if (!reply->machine.empty()) return reply->machine;
+  return make_error(EINVAL, "{0}: is no local address of its server; give that --this-machine {0}",
+                    machine);
+}
+
+// The source of a finished move counts, so that the repetition of a removal succeeds.
+Result<std::string> resolve_removed_machine(const std::string& machine, const TokenKey& key,
+                                            const MachineTable& table) {
+  const auto is_known = [&](const std::string& name) {
+    return std::ranges::any_of(table.partitions, [&](const PartitionAssignment& assignment) {
+      return std::ranges::count(assignment.replicas, name, &ReplicaSite::machine) != 0 ||
+             (assignment.source && assignment.source->machine == name);
+    });
+  };
+  const std::string address = TRY(get_replica_address(machine, 0));
+  if (is_known(address)) return address;
+  const Result<MachineMessage> reply = exchange_machine_table(machine, key, {});
+  if (reply && is_known(reply->machine)) return reply->machine;
+  return make_error(ENOENT, "{}: is no machine of the pool, which has {}", machine,
+                    fmt::join(table.list_machines(), ", "));
+}
+
+// Returns the number of replicas that each machine gains.
+Result<std::map<std::string, uint64_t>> count_planned_moves(MachineTable table,
+                                                            const MachineChange& change) {
+  std::map<std::string, uint64_t> move_counts;
+  std::map<std::string, std::string> machines_by_address;
+  while (const std::optional<ReplicaMove> move = plan_next_move(table, change)) {
+    begin_move(table, *move);
+    ++move_counts[move->target_machine];
+  }
+  // Machines on one host must not share a port, whichever replicas later moves give them.
+  for (const std::string& machine : change.list_final_machines(table)) {
+    for (uint32_t index = 0; index < table.first_moved_file_index + table.partitions.size();
+         ++index) {
+      const auto [entry, is_new] =
+          machines_by_address.emplace(TRY(get_replica_address(machine, index)), machine);
+      if (is_new) continue;
+      return make_error(EINVAL, "{} and {} would both use {}; each needs {} consecutive ports",
+                        entry->second, machine, entry->first,
+                        table.first_moved_file_index + table.partitions.size());
+    }
+  }
+  return move_counts;
+}
+
+// Returns the size of a replica's file.
+Result<uint64_t> check_partitions(const MachineTable& table, const TokenKey& key) {
+  const std::vector<MemberReport> members = fetch_member_reports({table.list_members()}, key);
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (members[index].find_primary() != nullptr) continue;
+    return make_error(EHOSTDOWN, "partition {} has no primary; `poolfs status` shows each server",
+                      index);
+  }
+  const ReplicaStatus& primary = *members.front().find_primary();
+  if (primary.active_level < kMachineTableLevel) {
+    return make_error(EPROTONOSUPPORT,
+                      "the pool's active level is {}, and a change of its machines needs level {}; "
+                      "run `poolfs upgrade --activate`",
+                      primary.active_level, kMachineTableLevel);
+  }
+  return primary.identity.file_size;
+}
+
+Result<void> check_change(const MachineTable& table, const TokenKey& key,
+                          const MachineChange& change) {
+  const std::vector<std::string> machines = change.list_final_machines(table);
+  if (machines.size() < kMinRingSize) {
+    return make_error(EINVAL,
+                      "the pool would have {} machines, and needs {}: a third machine decides "
+                      "each failover; name a replacement with --add",
+                      machines.size(), kMinRingSize);
+  }
+  if (machines.size() > table.partitions.size() && !change.added_machines.empty()) {
+    return make_error(
+        EINVAL,
+        "the pool would have {} machines, but has only {} partitions; create a pool "
+        "with more --partitions, and copy the files with `poolfs export` and `import`",
+        machines.size(), table.partitions.size());
+  }
+  const uint64_t file_size = TRY(check_partitions(table, key));
+  auto move_counts = TRY(count_planned_moves(table, change));
+  const auto replies = exchange_machine_tables(machines, key, {});
+  std::map<uint64_t, std::string> machines_by_process;
+  for (size_t index = 0; index < machines.size(); ++index) {
+    const std::string& machine = machines[index];
+    if (!replies[index]) {
+      return make_error(replies[index].error().code,
+                        "{}: {}; start its server, or remove it with `poolfs machine remove`",
+                        machine, describe_error(replies[index].error()));
+    }
+    const MachineMessage& reply = *replies[index];
+    if (reply.pool_id != 0 && reply.pool_id != table.pool_id) {
+      return make_error(EXDEV, "{}: has another pool, with ID {:016x} instead of {:016x}", machine,
+                        reply.pool_id, table.pool_id);
+    }
+    if (const auto [entry, is_new] = machines_by_process.emplace(reply.process_id, machine);
+        !is_new) {
+      return make_error(EINVAL, "{} and {} are the same machine", entry->second, machine);
+    }
+    const uint64_t needed_size = move_counts[machine] * (file_size + file_size / kSpareSizeDivisor);
+    if (needed_size > reply.free_bytes) {
+      return make_error(ENOSPC, "{}: has {} free, and needs {} for {} further replicas", machine,
+                        format_size(reply.free_bytes), format_size(needed_size),
+                        move_counts[machine]);
+    }
+  }
+  return {};
+}
+
+class MachineChanger {
+ public:
+  MachineChanger(MachineTable table, const TokenKey& key, const MachineChange& change,
+                 const ChangeObserver& observer)
+      : table_(std::move(table)), key_(key), change_(change), observer_(observer) {}
+
+  Result<MachineTable> run_moves() {
+    while (true) {
+      publish_table();
+      const auto moving = std::ranges::find_if(table_.partitions, &PartitionAssignment::is_moving);
+      if (moving != table_.partitions.end()) {
+        TRY(poll_move(moving - table_.partitions.begin()));
+      } else if (const std::optional<ReplicaMove> move = plan_next_move(table_, change_)) {
+        begin_move(table_, *move);
+      } else if (is_pool_redundant()) {
+        return table_;
+      }
+    }
+  }
+
+ private:
+  // Also learns of the moves of a concurrent command.
+  void publish_table() {
+    std::vector<std::string> machines = change_.list_final_machines(table_);
+    for (const std::string& machine : table_.list_machines()) {
+      if (std::ranges::count(machines, machine) == 0) machines.push_back(machine);
+    }
+    for (const auto& reply :
+         exchange_machine_tables(machines, key_, table_, kPublicationGracePeriod)) {
+      if (reply) std::ignore = table_.merge_table(reply->table);
+    }
+  }
+
+  void wait_for_next_poll(const std::string& progress) const {
+    observer_.show_progress(progress);
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+
+  bool is_pool_redundant() const {
+    const std::vector<MemberReport> members = fetch_member_reports({table_.list_members()}, key_);
+    const auto member = std::ranges::find_if_not(members, &MemberReport::is_redundant);
+    if (member == members.end()) return true;
+    wait_for_next_poll(
+        fmt::format("waiting until partition {} is redundant", member - members.begin()));
+    return false;
+  }
+
+  Result<void> poll_move(size_t partition_index) {
+    PartitionAssignment& assignment = table_.partitions[partition_index];
+    const MemberAddresses addresses = assignment.list_addresses();
+    const MemberReport member = fetch_member_report(addresses, key_, {.is_from_server = true});
+    const auto find_replica = [&](size_t index) -> const ReplicaReport& {
+      return *std::ranges::find(member.replicas, addresses[index], &ReplicaReport::address);
+    };
+    if (member.replicas.size() < addresses.size()) {
+      return make_error(EINVAL, "two of {} are the same server", fmt::join(addresses, ", "));
+    }
+    const std::string source = assignment.source.value().machine;
+    const std::string description =
+        fmt::format("partition {} from {} to {}", partition_index, source,
+                    assignment.replicas[assignment.target_index].machine);
+    // The source's server stops by itself, once the partition has two other copies.
+    const Result<ReplicaStatus>& source_status = find_replica(2).status;
+    if (member.is_redundant() && is_current(member, find_replica(0)) &&
+        is_current(member, find_replica(1)) &&
+        (!source_status || source_status->role == ReplicaRole::kUnreplicated)) {
+      finish_move(assignment);
+      observer_.report_move("moved a replica of " + description);
+      return {};
+    }
+    std::string state;
+    for (const uint32_t index : {0U, 1U}) {
+      const auto& [address, status] = find_replica(index);
+      if (!status && change_.is_removed(assignment.replicas[index].machine)) {
+        if (source_status || !change_.is_removed(source)) {
+          restore_move_source(assignment, index);
+        } else {
+          finish_move(assignment);  // A further move replaces this replica.
+        }
+        return {};
+      }
+      if (!status) {
+        state = fmt::format(": waiting for {}: {}", address, describe_error(status.error()));
+      } else if (status->role == ReplicaRole::kJoining) {
+        state = fmt::format(": {} of {}", format_size(status->synchronized_bytes),
+                            format_size(status->identity.file_size));
+      }
+    }
+    wait_for_next_poll("moving a replica of " + description + state);
+    return {};
+  }
+
+  MachineTable table_;
+  const TokenKey& key_;
+  const MachineChange& change_;
+  const ChangeObserver& observer_;
+};
+
+}  // namespace
+
+Result<MachineTable> load_machine_table(const PoolUrl& url, const TokenKey& key) {
+  if (!url.is_ring()) {
+    return make_error(EINVAL,
+                      "POOL must list the machines of `serve --machines`, as in "
+                      "tcp://cache0+cache1+cache2");
+  }
+  MachineTable table = TRY(fetch_machine_table(url.machines, key));
+  if (!table.is_recorded()) return discover_table(url, key);
+  TRY(table.merge_table(TRY(fetch_machine_table(table.list_machines(), key))));
+  return table;
+}
+
+Result<MachineTable> change_machines(const PoolUrl& url, const TokenKey& key, MachineChange change,
+                                     const ChangeObserver& observer) {
+  MachineTable table = TRY(load_machine_table(url, key));
+  for (std::string& machine : change.added_machines)
+    machine = TRY(resolve_added_machine(machine, key));
+  for (std::string& machine : change.removed_machines)
+    machine = TRY(resolve_removed_machine(machine, key, table));
+  for (const std::string& machine : change.added_machines) {
+    if (change.is_removed(machine))
+      return make_error(EINVAL, "{}: is both added and removed", machine);
+  }
+  TRY(check_change(table, key, change));
+  return MachineChanger(std::move(table), key, change, observer).run_moves();
+}
+
+}  // namespace poolfs

@@ -1,0 +1,162 @@
+#include "tools/replicas/machine_record.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+#include "pool/remote/replicas/machine_client.h"
+
+namespace poolfs {
+namespace {
+
+constexpr std::chrono::milliseconds kStartGracePeriod{200};
+
+// A machine without a name listens on the default port.
+bool is_unnamed_machine(const std::string& machine) {
+  return machine == get_replica_address(remove_port(machine), 0) && is_local_address(machine);
+}
+
+Result<std::string> find_listed_machine(const RingOptions& ring) {
+  if (!ring.own_machine.empty()) return get_replica_address(ring.own_machine, 0);
+  std::string own_machine;
+  for (const std::string& machine : ring.machines) {
+    const std::string address = TRY(get_replica_address(machine, 0));
+    if (!is_local_address(address) || std::exchange(own_machine, address).empty()) continue;
+    return make_error(EINVAL,
+                      "more than one of the machines {} is this one; give --this-machine one entry "
+                      "of the list",
+                      fmt::join(ring.machines, ","));
+  }
+  return own_machine;
+}
+
+}  // namespace
+
+std::string get_unnamed_address() { return get_replica_address("0.0.0.0", 0).value(); }
+
+MachineRecord::MachineRecord(const std::filesystem::path& path, ServerProcess& process)
+    : path_(path),
+      table_path_(path.string() + ".machines"),
+      process_id_(process.arbiter.get_run_id()) {
+  process.handle_machine_request = std::bind_front(&MachineRecord::handle_request, this);
+}
+
+Result<void> MachineRecord::load_table(const RingOptions& ring, const TokenKey& key) {
+  own_machine_ = TRY(find_listed_machine(ring));
+  if (const auto superblock = find_stored_superblock(path_))
+    pool_id_ = superblock->geometry.hash_seed;
+  if (const Result<void> result = merge_table(TRY(read_stored_table())); !result)
+    return make_error(EXDEV, "{}: {}; remove it", table_path_, result.error().message);
+  for (const std::vector<std::string>& machines : {table_.list_machines(), ring.machines}) {
+    for (const auto& reply : exchange_machine_tables(machines, key, {}, kStartGracePeriod)) {
+      // A listed machine may have been removed, and have another pool by now.
+      if (reply) std::ignore = merge_table(reply->table);
+    }
+  }
+  if (!table_.is_recorded()) table_ = TRY(choose_initial_table(ring, key));
+  return {};
+}
+
+Result<MachineTable> MachineRecord::choose_initial_table(const RingOptions& ring,
+                                                         const TokenKey& key) {
+  const auto has_own_machine = [this](const MachineTable& table) {
+    return std::ranges::count(table.list_machines(), own_machine_) != 0;
+  };
+  const Result<MachineTable> listed_table = plan_initial_table(ring);
+  const bool is_listed = listed_table && has_own_machine(*listed_table);
+  if (is_listed && pool_id_ != 0) return listed_table;
+  // A machine that is to be added waits, also if its own list has it.
+  for (const auto& reply : exchange_machine_tables(ring.machines, key, {}, kStartGracePeriod)) {
+    if (!reply || reply->pool_id == 0 || reply->table.is_recorded() || pool_id_ != 0) continue;
+    const bool has_same_size = reply->table.list_machines().size() == ring.machines.size();
+    if (!has_own_machine(reply->table) && !(is_listed && has_same_size)) return reply->table;
+  }
+  if (is_listed || !listed_table) return listed_table;
+  return make_error(EINVAL,
+                    "none of the machines {} is this one; give --this-machine one entry of the "
+                    "list, or start their servers first in order to add this machine",
+                    fmt::join(ring.machines, ","));
+}
+
+MachineTable MachineRecord::get_table() {
+  const std::scoped_lock lock(mutex_);
+  return table_;
+}
+
+std::string MachineRecord::get_own_machine() {
+  std::unique_lock lock(mutex_);
+  if (!own_machine_.empty()) return own_machine_;
+  const std::vector<std::string> machines = table_.list_machines();
+  lock.unlock();
+  const auto machine = std::ranges::find_if(machines, is_unnamed_machine);
+  lock.lock();
+  if (machine != machines.end()) own_machine_ = *machine;
+  return own_machine_;
+}
+
+Result<void> MachineRecord::merge_table(const MachineTable& table) {
+  const std::scoped_lock lock(mutex_);
+  if (!table.is_recorded()) return {};
+  if (pool_id_ != 0 && table.pool_id != pool_id_) {
+    return make_error(EXDEV, "has another pool, with ID {:016x} instead of {:016x}", table.pool_id,
+                      pool_id_);
+  }
+  pool_id_ = table.pool_id;
+  return table_.merge_table(table);
+}
+
+void MachineRecord::set_pool_id(uint64_t pool_id) {
+  const std::scoped_lock lock(mutex_);
+  if (pool_id_ == 0) pool_id_ = pool_id;
+}
+
+Result<ByteBuffer> MachineRecord::handle_request(const Frame& frame) {
+  const MachineMessage request = TRY(decode_machine_message(FrameType::kMachineRequest, frame));
+  std::ignore = merge_table(request.table);  // The reply names the pool of this machine.
+  std::error_code error;
+  const auto space = std::filesystem::space(absolute(path_, error).parent_path(), error);
+  std::unique_lock lock(mutex_);
+  MachineMessage reply{
+      {.process_id = process_id_, .pool_id = pool_id_, .free_bytes = error ? 0 : space.available},
+      own_machine_,
+      table_};
+  lock.unlock();
+  if (reply.machine.empty() && is_unnamed_machine(request.machine)) reply.machine = request.machine;
+  return encode_machine_message(FrameType::kMachineReply, reply);
+}
+
+Result<MachineTable> MachineRecord::read_stored_table() const {
+  struct stat status {};
+  if (lstat(table_path_.c_str(), &status) != 0) return MachineTable();
+  // Any user can create a file in /dev/shm.
+  if (!S_ISREG(status.st_mode) || (status.st_uid != geteuid() && status.st_uid != 0))
+    return make_error(EPERM, "{}: is not a regular file of this user; remove it", table_path_);
+  std::ifstream file(table_path_);
+  const Result<MachineTable> table =
+      decode_machine_table({std::istreambuf_iterator<char>(file), {}});
+  if (!table) spdlog::warn("{}: {}, and is ignored", table_path_, table.error().message);
+  return table.value_or(MachineTable());
+}
+
+Result<void> MachineRecord::store_table(const MachineTable& table) const {
+  const std::string text = encode_machine_table(table);
+  std::string temporary_path = table_path_ + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.is_valid()) return make_system_error(temporary_path);
+  errno = ENOSPC;  // For a short write.
+  if (write(file.get(), text.data(), text.size()) == std::ssize(text) && fsync(file.get()) == 0 &&
+      rename(temporary_path.c_str(), table_path_.c_str()) == 0) {
+    std::error_code error;
+    const FileDescriptor directory(
+        open(absolute(path_, error).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (fsync(directory.get()) == 0) return {};
+  }
+  const auto error = make_system_error(table_path_);
+  unlink(temporary_path.c_str());
+  return error;
+}
+
+}  // namespace poolfs

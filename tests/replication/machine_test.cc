@@ -1,0 +1,303 @@
+// `poolfs machine`, with one server process for each machine.
+#include <fmt/format.h>
+
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "common/bits.h"
+#include "pool/remote/replicas/machine_client.h"
+#include "replication_fixture.h"
+#include "support/test_pool.h"
+#include "tools/cluster/server_set.h"
+#include "tools/replicas/machine_change.h"
+
+namespace poolfs::test {
+namespace {
+
+class MachineTest : public testing::Test {
+ protected:
+  struct Machine {
+    void destroy_machine() {
+      server.stop_process(SIGKILL);
+      run_shell_checked("find $1 -mindepth 1 -delete", {directory.get_path()});
+    }
+    std::string list_files() const { return run_shell_checked("ls -A $1", {directory.get_path()}); }
+
+    // Consecutive ports cannot be reserved. These are below the kernel's ephemeral range.
+    std::string address = generate_loopback_address() + ":27468";
+    TemporaryDirectory directory;
+    TestServer server;
+  };
+
+  void start_machine(size_t index) {
+    machines_.resize(std::max(machines_.size(), index + 1));
+    Machine& machine = machines_[index];
+    machine.server.start_process({"serve", machine.directory.get_path() / "pool",
+                                  fmt::format("--machines={}", fmt::join(listed_addresses_, ",")),
+                                  "--this-machine=" + machine.address, "--size=128M",
+                                  "--max-hosts=4", "--threads=1", "--failover-timeout=1h"});
+  }
+
+  // Every machine keeps this list for good, and so does the URL.
+  void start_pool(size_t listed_count, size_t further_count) {
+    machines_.resize(listed_count);
+    for (const Machine& machine : machines_) listed_addresses_.push_back(machine.address);
+    url_ = format_member_url(listed_addresses_);
+    for (size_t index = 0; index < listed_count; ++index) start_machine(index);
+    wait_until_redundant();
+    ASSERT_TRUE(wait_until([&] { return fetch_reply(1).pool_id != 0; }));
+    for (size_t index = 0; index < further_count; ++index) start_machine(listed_count + index);
+  }
+
+  void wait_until_redundant() const { run_poolfs_checked({"status", url_, "--wait-redundant"}); }
+
+  std::vector<std::string> make_command(const std::string& action,
+                                        const std::vector<size_t>& indices) const {
+    std::vector<std::string> arguments = {"machine", action, url_};
+    for (const size_t index : indices) arguments.push_back(machines_[index].address);
+    return arguments;
+  }
+  std::string change_pool(const std::string& action, const std::vector<size_t>& indices) const {
+    return run_poolfs_checked(make_command(action, indices));
+  }
+
+  MachineMessage fetch_reply(size_t index) const {
+    return REQUIRE(exchange_machine_table(machines_[index].address, key_, {}));
+  }
+  MachineTable load_table() const {
+    return REQUIRE(load_machine_table(REQUIRE(parse_pool_url(url_)), key_));
+  }
+
+  // Expects that exactly these machines are listed, and that the replicas run where the table says.
+  void expect_machines(const std::vector<size_t>& indices) const {
+    std::vector<std::string> addresses;
+    for (const size_t index : indices) addresses.push_back(machines_[index].address);
+    const auto listing =
+        nlohmann::json::parse(run_poolfs_checked({"machine", "list", url_, "--json"}));
+    std::vector<std::string> listed_addresses;
+    for (const auto& machine : listing.at("machines"))
+      listed_addresses.push_back(machine.at("machine"));
+    EXPECT_THAT(listed_addresses, testing::UnorderedElementsAreArray(addresses));
+    for (const MemberAddresses& member : load_table().list_members()) {
+      EXPECT_TRUE(wait_until([&] {
+        const MemberReport report = fetch_member_report(member, key_);
+        return report.is_redundant() && report.replicas.size() == 2;
+      }));
+    }
+  }
+
+  // Like a command that is killed after its first step.
+  void publish_move(const ReplicaMove& move) const {
+    MachineTable table = load_table();
+    begin_move(table, move);
+    exchange_machine_tables(table.list_machines(), key_, table);
+  }
+
+  void expect_refusal(const std::vector<std::string>& arguments, const std::string& cause) const {
+    const ProcessResult result = run_poolfs(arguments);
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.standard_error, HasSubstr(cause));
+    EXPECT_FALSE(fetch_reply(0).table.is_recorded());
+  }
+
+  const TokenKey key_ = load_token_key({}).value();
+  std::deque<Machine> machines_;
+  std::vector<std::string> listed_addresses_;
+  std::string url_;
+};
+
+TEST_F(MachineTest, PoolGoesFromFourToEightToSixMachinesWithTwoCopiesThroughout) {
+  start_pool(4, 4);
+  Workload workload(url_);
+  EXPECT_THAT(change_pool("add", {4, 5, 6, 7}), HasSubstr("moved a replica of partition"));
+  expect_machines({0, 1, 2, 3, 4, 5, 6, 7});
+  EXPECT_THAT(change_pool("remove", {0, 5}), HasSubstr("can be stopped"));
+  for (const size_t index : {0, 5}) {
+    EXPECT_EQ(machines_[index].list_files(), "pool.machines\n");
+    machines_[index].destroy_machine();
+  }
+  expect_machines({1, 2, 3, 4, 6, 7});
+  // A replica that continues with one copy counts a failover.
+  for (const MemberReport& member : fetch_member_reports(REQUIRE(parse_pool_url(url_)), key_)) {
+    for (const ReplicaReport& replica : member.replicas)
+      EXPECT_EQ(REQUIRE(replica.status).failover_count, 0) << replica.address;
+  }
+  EXPECT_THAT(change_pool("remove", {0, 5}), testing::Not(HasSubstr("moved")));
+  expect_files(url_, workload.finish_workload());
+}
+
+TEST_F(MachineTest, UnchangedCommandsRestartEveryMachine) {
+  start_pool(3, 1);
+  Workload workload(url_);
+  change_pool("add", {3});
+  for (size_t index = 0; index < machines_.size(); ++index) {
+    machines_[index].destroy_machine();
+    workload.wait_for_progress();
+    start_machine(index);
+    wait_until_redundant();
+  }
+  const uint64_t file_count = workload.finish_workload();
+  for (Machine& machine : machines_) machine.server.stop_process(SIGTERM);
+  for (size_t index = machines_.size(); index-- > 0;) start_machine(index);
+  wait_until_redundant();
+  expect_machines({0, 1, 2, 3});
+  expect_files(url_, file_count);
+}
+
+TEST_F(MachineTest, LostMachineIsRemovedAndChangesNothingWhenItReturns) {
+  start_pool(4, 0);
+  Workload workload(url_);
+  machines_[1].server.stop_process(SIGKILL);
+  change_pool("remove", {1});
+  const MachineTable table = load_table();
+  for (const bool has_files : {true, false}) {
+    if (!has_files) machines_[1].destroy_machine();
+    start_machine(1);
+    machines_[1].server.wait_for_message("has no replica");
+    if (has_files) machines_[1].server.wait_for_message("is outdated");
+    expect_machines({0, 2, 3});
+    EXPECT_EQ(load_table(), table);
+  }
+  change_pool("add", {1});
+  expect_machines({0, 1, 2, 3});
+  expect_files(url_, workload.finish_workload());
+}
+
+TEST_F(MachineTest, LostMachineOfThreeIsReplaced) {
+  start_pool(3, 1);
+  Workload workload(url_);
+  machines_[0].destroy_machine();
+  std::vector<std::string> arguments = make_command("remove", {0});
+  arguments.push_back("--add=" + machines_[3].address);
+  run_poolfs_checked(arguments);
+  expect_machines({1, 2, 3});
+  expect_files(url_, workload.finish_workload());
+}
+
+TEST_F(MachineTest, RepeatedCommandCompletesAKilledOne) {
+  start_pool(3, 2);
+  Workload workload(url_);
+  std::vector<std::string> arguments = make_command("add", {3, 4});
+  arguments.insert(arguments.begin(), get_poolfs_binary());
+  const auto command = REQUIRE(ChildProcess::spawn(arguments));
+  machines_[3].server.wait_for_message("is now joining");
+  command->send_signal(SIGKILL);
+  change_pool("add", {3, 4});
+  expect_machines({0, 1, 2, 3, 4});
+  expect_files(url_, workload.finish_workload());
+}
+
+// The parameter is the lost machine: the source, the one whose replica stays, or the target.
+class InterruptedMoveTest : public MachineTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(InterruptedMoveTest, RemovalOfALostMachineEndsTheMove) {
+  start_pool(3, 1);
+  Workload workload(url_);
+  const size_t lost_index = GetParam();
+  const ReplicaMove move{.target_machine = machines_[3].address};
+  machines_[lost_index].destroy_machine();
+  publish_move(move);
+  workload.wait_for_progress();
+  change_pool("remove", {lost_index});
+  std::vector<size_t> indices = {0, 1, 2, 3};
+  std::erase(indices, lost_index);
+  expect_machines(indices);
+  expect_files(url_, workload.finish_workload());
+}
+
+INSTANTIATE_TEST_SUITE_P(, InterruptedMoveTest, testing::Values(0, 1, 3),
+                         testing::PrintToStringParamName());
+
+TEST_F(MachineTest, MachineThatListsItselfWaitsUntilItIsAdded) {
+  start_pool(3, 0);
+  listed_addresses_.push_back(machines_.emplace_back().address);
+  start_machine(3);
+  machines_[3].server.wait_for_message("waits for `poolfs machine add`");
+  EXPECT_EQ(machines_[3].list_files(), "");
+  change_pool("add", {3});
+  expect_machines({0, 1, 2, 3});
+}
+
+TEST_F(MachineTest, RefusalsNameTheCauseAndChangeNothing) {
+  start_pool(3, 4);
+  expect_refusal(make_command("add", {3, 4, 5, 6}), "7 machines, but has only 6 partitions");
+  expect_refusal(make_command("remove", {2}), "would have 2 machines, and needs 3");
+  expect_refusal(make_command("remove", {3}), "is no machine of the pool");
+  machines_[4].server.stop_process(SIGKILL);
+  expect_refusal(make_command("add", {3, 4}), "start `poolfs serve --machines` there first");
+  machines_[2].server.stop_process(SIGKILL);
+  expect_refusal(make_command("add", {3}), "start its server, or remove it");
+  expect_refusal({"status", url_, "--wait-redundant", "--timeout=1ms"}, "has only one copy");
+  expect_refusal({"machine", "list", "tcp://" + machines_[0].address}, "must list the machines");
+}
+
+MachineTable make_table(size_t machine_count) {
+  std::vector<std::string> machines;
+  while (machines.size() < machine_count) machines.push_back(fmt::format("m{}", machines.size()));
+  MachineTable table = REQUIRE(make_initial_table(machines, 2 * machine_count));
+  table.pool_id = 1;
+  return table;
+}
+
+// Expects that no machine exceeds its share of the primaries, or that of the replicas by 2.
+void apply_change(MachineTable& table, const MachineChange& change) {
+  const std::vector<std::string> machines = change.list_final_machines(table);
+  while (const std::optional<ReplicaMove> move = plan_next_move(table, change)) {
+    begin_move(table, *move);
+    finish_move(table.partitions[move->partition_index]);
+  }
+  EXPECT_EQ(table.list_machines(), machines);
+  std::map<std::string, size_t> primary_counts;
+  std::map<std::string, size_t> replica_counts;
+  const size_t count = table.partitions.size();
+  for (const PartitionAssignment& assignment : table.partitions) {
+    const auto& [primary, backup] = assignment.replicas;
+    EXPECT_NE(primary.machine, backup.machine);
+    EXPECT_LE(++primary_counts[primary.machine], divide_up(count, machines.size()));
+    for (const ReplicaSite& site : assignment.replicas)
+      EXPECT_LE(++replica_counts[site.machine], divide_up(2 * count, machines.size()) + 1);
+  }
+}
+
+TEST(MovePlanTest, MachinesGetEqualShares) {
+  for (const size_t initial_count : {3, 4, 6, 8, 16}) {
+    SCOPED_TRACE(initial_count);
+    MachineTable table = make_table(initial_count);
+    for (size_t index = 0; index < initial_count; ++index)
+      apply_change(table, {.added_machines = {fmt::format("new{}:7468", index)}});
+    for (size_t index = 0; index < initial_count; ++index)
+      apply_change(table, {.removed_machines = {fmt::format("m{}:7468", index)}});
+  }
+}
+
+TEST(MachineTableTest, MergeKeepsTheMovesOfBothTablesInEitherOrder) {
+  MachineTable first = make_table(3);
+  MachineTable second = first;
+  begin_move(first, {0, 0, "a:1"});
+  begin_move(first, {1, 0, "a:1"});
+  begin_move(second, {1, 1, "b:1"});
+  begin_move(second, {2, 1, "b:1"});
+  const MachineTable original = first;
+  REQUIRE(first.merge_table(second));
+  REQUIRE(second.merge_table(original));
+  EXPECT_EQ(first, second);
+  EXPECT_EQ(first.get_version(), 3);
+  second.pool_id = 2;
+  EXPECT_ERRNO(first.merge_table(second), EXDEV);
+}
+
+TEST(MachineTableTest, DecodingDetectsEveryChangedByte) {
+  MachineTable table = make_table(3);
+  begin_move(table, {0, 1, "a:1"});
+  const std::string text = encode_machine_table(table);
+  EXPECT_EQ(REQUIRE(decode_machine_table(text)), table);
+  for (size_t index = 0; index < text.size(); ++index) {
+    std::string damaged_text = text;
+    damaged_text[index] ^= 1;
+    EXPECT_ERRNO(decode_machine_table(damaged_text), EBADMSG);
+    EXPECT_ERRNO(decode_machine_table(text.substr(0, index)), EBADMSG);
+  }
+}
+
+}  // namespace
+}  // namespace poolfs::test
