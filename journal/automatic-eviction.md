@@ -113,7 +113,7 @@ A temporary trace counted the pool operations of a remote host for each evicted 
 
 A sample has at least 384 names, but a claim often needs fewer than its oldest 64, so a host read 11.2 names for each eviction. It now keeps the rest of that sixth for 2 s, and reads 8.4: that saves 14 operations.
 The evicted entries are then the oldest sixth, as documented, and no longer an older part. A name and its slot hint take one read and not two, which saves 8.
-The evictor's CPU time for each request fell from 9.0–11.5 to 8.3 µs in single runs on a loaded machine. The server's 26 to 30 µs did not change measurably.
+In three alternating runs, the server's operations for each request fell from 82–83 to 76–77, and the evictor's CPU time from 7.8, 5.4 and 4.3 µs to 7.3, 4.2 and 4.0. The server's CPU time did not change measurably.
 
 The expected halving is **missed**, because the sample was a third of the cost and not most of it. An eviction changes about 26 words in three transactions and a return, each with a comparison and two CASes.
 That is 80 operations, which only fewer words can lower. Half of the freeing moves scattered units to the bitmaps, from which a publishing worker takes them again.

@@ -86,3 +86,22 @@ OpenSSL reads and writes through the stream's own socket calls, since its socket
 
 The existing tests passed unchanged. `SocketServerTest` blocks 50 handlers with a concurrency of 1, and has run under ThreadSanitizer. `tests/http/fuzz/run` checks that the parsed requests
 do not depend on the packets' boundaries. It found nothing in 198,000 inputs.
+
+## A later profile
+
+One CPU, 16 clients and a full mapped pool of 512 MiB, alternating with nginx at a load average of 98. The values are µs of CPU time for each operation, user + kernel.
+
+| | nginx | poolfs | Ratio | Target |
+|---|---|---|---|--:|
+| Small | 4.0 + 12.7, 3.4 + 13.9, 3.3 + 12.2 | 21.3 + 5.7, 15.9 + 6.1, 16.7 + 6.3 | 0.62, 0.79, 0.67 | 1.5 |
+| Medium | 4.1 + 30.4, 3.7 + 30.8, 2.5 + 28.2 | 25.8 + 16.6, 21.9 + 16.4, 25.2 + 13.9 | 0.81, 0.90, 0.78 | 1.25 |
+
+In the same closed loop, the p99 of publishes and hits was 1.0 to 1.3 times nginx's with small objects, and half of it with medium ones. No p99 at a fixed rate was measured.
+
+**Both targets are missed.** With small objects, the kernel has 27% of the samples, lookups and commits 27%, HTTP 12%, the evictor 10%, `memmove` 8% and `malloc` at most 7%.
+No function of poolfs has more than 2.6%. The target is 11 µs, and the kernel takes 6 at its roofline. Without any eviction, HTTP code and allocation, a request would still take 16.
+With medium objects the target is 27 µs, and the roofline 22. So no local change can reach either.
+
+The only attempt was [a cheaper sample](automatic-eviction.md#the-cost-of-an-eviction), whose gain seven alternating runs did not resolve on a mapped pool.
+Keeping a busy connection's input buffer, and formatting a path once, were estimated at 2% together, which is below that noise, and are not built.
+[Several MiB in flight for a PUT](pipelined-uploads.md) has since been built.
