@@ -106,7 +106,11 @@ class CacheTreeMemberFaultTest : public FileSystemFixture,
 
     if (is_injected && member_fault == MemberFault::kRollback) {
       EXPECT_THAT(error_code, testing::AnyOf(0, EIO));
-      EXPECT_ERRNO(observer.read_file("d/" + name), EIO);
+      // Only the new version is entirely on member 0.
+      const Result<std::string> content = observer.read_file("d/" + name);
+      EXPECT_TRUE(get_errno(content) == EIO ||
+                  (member_index != 0 && content == generate_version(3)));
+      EXPECT_ERRNO(observer.read_file("d/" + temporary_name), EIO);
       EXPECT_ERRNO(open_pool(servers.get_url()), ESTALE);
     } else {
       EXPECT_EQ(error_code, 0);

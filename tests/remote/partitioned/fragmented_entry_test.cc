@@ -17,10 +17,11 @@ class FragmentedEntryTest : public FileSystemFixture {
     directory_inode_ = REQUIRE(host_.find_inode("d"));
   }
 
-  // All entries are in one partition, so the counts do not depend on how the hash divides them. A
-  // name of this length is in the same partition as NAME.tmp.
+  // The entries rotate over the first `partition_count_` partitions, so the counts do not depend on
+  // the hash seed. A name of this length is in the same partition as NAME.tmp.
   std::string get_name(int index) const {
-    return servers_.find_name(directory_inode_, fmt::format("{:024}", index), 0);
+    return servers_.find_name(directory_inode_, fmt::format("{:024}", index),
+                              index % partition_count_);
   }
   std::string get_path(int index) const { return "d/" + get_name(index); }
 
@@ -70,6 +71,7 @@ class FragmentedEntryTest : public FileSystemFixture {
   MemberServers servers_;
   TestHost host_ = join_host(servers_.get_url());
   InodeNumber directory_inode_{};
+  uint32_t partition_count_ = MemberServers::kMemberCount;
 };
 
 TEST_F(FragmentedEntryTest, RenameKeepsTheContentForEachExtentCount) {
@@ -101,7 +103,9 @@ TEST_F(FragmentedEntryTest, LookupAfterAPublishTakesOneBatch) {
 // A transaction frees at most 1 / 256 of the data heap.
 class FragmentedEntryInLargePoolTest : public FragmentedEntryTest {
  protected:
-  FragmentedEntryInLargePoolTest() : FragmentedEntryTest(uint64_t{256} << 20) {}
+  FragmentedEntryInLargePoolTest() : FragmentedEntryTest(uint64_t{256} << 20) {
+    partition_count_ = 1;
+  }
 };
 
 TEST_F(FragmentedEntryInLargePoolTest, RemovedEntriesShareTheirReclamation) {
