@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/regressions/servers"))
-from replication_harness import Ring, reserve_ports  # type: ignore[import]  # noqa: E402
+from replication_harness import Ring, find_port_pair  # type: ignore[import]  # noqa: E402
 
 SMALL_OBJECT_SIZE, LARGE_OBJECT_SIZE = 20_000, 8_000_000
 FLOOD_CLIENT_COUNT, PUTS_PER_SECOND, ROUND_COUNT = 8, 100, 3
@@ -103,7 +103,7 @@ def run_phase(ring: Any, port: int, flooding_port: int, name: str, flood_client_
 def measure_ratios(ring: Any, duration: float) -> list[float]:
     if not ring.start_servers():
         raise RuntimeError(f"the pool is not redundant: {ring.read_log('server0')}")
-    flooding_port, port = reserve_ports(), reserve_ports()
+    flooding_port, port = find_port_pair(), find_port_pair()
     ring.mount_pool("--http-listen", f"127.0.0.1:{flooding_port}")
     tree = ring.mount_pool("--http-listen", f"127.0.0.1:{port}") + "/cache"
     ring.run_command("cache", "create", "--independent", tree, "--max-size", "100%",

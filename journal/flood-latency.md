@@ -74,3 +74,14 @@ One run of three rounds for each pool. The ratio is that of the other host's p99
 |---|---|---|---|
 | Replicated | 2.7 to 3.4 | 6.1 to 8.7 | 1.82, **3.16**, **2.11** |
 | Replicated and partitioned | 3.7 to 4.7 | 5.2 to 8.6 | 1.16, **2.23**, 1.83 |
+
+## With pipelined uploads
+
+[Pipelining](pipelined-uploads.md) applies only while a host has fewer than four writes in flight, so that it does not enlarge a flood's batches. One run each, at a load average of 60:
+
+| | p99 without, in ms | With the flood | Ratios |
+|---|---|---|---|
+| Before | 6.0, 6.3, 6.5 | 10.8, 8.8, 19.1 | 1.8, 1.4, **3.0** |
+| After | 4.0, 5.5, 4.9 | 10.7, 15.3, 11.8 | **2.7**, **2.8**, **2.4** |
+
+These runs resolve no change of the p99 with the flood, and the target is still missed. The servers waited for a CPU for longer than they ran.
