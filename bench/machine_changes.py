@@ -121,6 +121,7 @@ def main() -> None:
     parser.add_argument("--change-seconds", type=float, default=20, help="of each latency run")
     with Farm(parser.parse_args()) as farm:
         farm.start_pool()
+        read_total(farm.start_load(farm.options.seconds))  # Fills the tree, and opens the sockets.
         capacity = farm.measure_capacity(4)
         rate = capacity / 2
         usual_p99, _ = farm.measure_latency("no change", rate)
@@ -129,7 +130,7 @@ def main() -> None:
         latencies.append(
             farm.measure_latency("8 to 6", rate, "machine", "remove", URL, *MACHINES[:2]))
         farm.measure_capacity(6)
-    p99, maximum = map(max, zip(*latencies))
+    p99, maximum = (max(latency[index] for latency in latencies) for index in (0, 1))
     print(f"capacity ratio {capacity_ratio:.2f} (target: {MIN_CAPACITY_RATIO}), "
           f"p99 ratio {p99 / usual_p99:.2f} (limit: {MAX_P99_RATIO}), "
           f"maximum {maximum:.0f} ms (limit: {MAX_LATENCY_MS})")

@@ -28,6 +28,12 @@ The last one was chosen. It is safe without consensus, because the table never d
   Four for each machine would help at 6 and 7 machines (3 of 16 primaries against 2 of 8), but would double each host's connections in every pool.
   The previous release also derives the count from `--machines`, so another default would split a pool during a rolling upgrade.
 
+## Measurements
+
+One short run of `bench/machine_changes.py --size 512M --gateways 1 --seconds 1 --change-seconds 14`, on a loaded machine, had no error at 6,900 operations/s.
+Going from 4 to 8 machines took 6.4 s, and from 8 to 6 took 3.6 s. The p99 was 4.3 and 5.2 ms, against 10.0 ms without a change, and the longest request took 39 ms.
+The capacity was 13,800, 38,100 and 33,600 operations/s on 4, 8 and 6 machines. Twice the cores cannot explain that ratio, so other load or the cold start lowered the first figure. The script now warms up first.
+
 ## What the tests found
 
 The simulator's sweep got three scenarios with a table. With their early variants, which the test leaves out, they have 19,380 cases.

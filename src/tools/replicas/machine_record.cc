@@ -65,7 +65,7 @@ Result<MachineTable> MachineRecord::choose_initial_table(const RingOptions& ring
   const auto has_own_machine = [this](const MachineTable& table) {
     return std::ranges::count(table.list_machines(), own_machine_) != 0;
   };
-  const Result<MachineTable> listed_table = plan_initial_table(ring);
+  Result<MachineTable> listed_table = plan_initial_table(ring);
   const bool is_listed = listed_table && has_own_machine(*listed_table);
   if (is_listed && pool_id_ != 0) return listed_table;
   // A machine that is to be added waits, also if its own list has it.
