@@ -24,6 +24,7 @@ Figures are from `poolfs bench` with its default mix and sizes, without pins, on
 | First series, miss and hit p50 in µs | 252, 680 | 155, 381 | |
 | The same, CPU time of daemons and server, µs per operation | 560, 589 | 498, 494 | |
 | Shared CPU, ratio | 1 | 1.06 (not bound) | 1.01 |
+| 8 mounts on 4 busy CPUs, ratio | 1 | | 0.95 (0.74 to 1.46), with 9% more CPU time |
 | 8 callers on 4 busy CPUs, ratio | 1 | 0.86 (0.81 to 0.98) | 0.99, 1.00 |
 
 I had expected preemption to suspend the polling in the last row, and had let only the latest replier poll. That was not enough: its CPU is the one that the server or another caller needs.
@@ -77,5 +78,5 @@ The mount had 0.81 to 0.88 of cbeb12d on idle CPUs, and 0.78 to 0.82 on a shared
 The floor daemon exceeds that, but has no data to fetch, and its load verifies none. Only fewer requests or the [binding to the caller's CPU](mount-speed.md#why-the-binding-was-deleted) go beyond that. io_uring was disabled on this machine, and its code is unchanged.
 
 Over TCP, the daemon has 59% of all CPU time. Of that, 30% is `read` and `writev` of the device, 26% the socket calls, and most of the rest the library. LOOKUP has half of the handlers' time.
-An operation has about 7 requests, 6 round trips and 21 context switches of daemon and server. Before the changes, 8 mounts on 4 busy CPUs had 1.97 times the rate of MooseFS (one round).
+An operation has about 7 requests, 6 round trips and 21 context switches of daemon and server. Before the changes, 8 mounts on 4 busy CPUs had 1.97 times the rate of MooseFS, and afterwards 1.78 (one round each).
 On idle CPUs the ratio had been about 1, so the polling predicts 1.6 to 2, which has not been measured beside MooseFS. `bench/compare` prints both ratios. The two wake-ups of each round trip are what remains, apart from the caller's own.
