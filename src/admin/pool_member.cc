@@ -56,9 +56,7 @@ Result<void> set_replication_feature(const MappedPool& member, bool is_replicate
   }
   superblock.features = features;
   superblock.checksum = compute_superblock_checksum(superblock);
-  if (pwrite(member.get_file().get(), &superblock, sizeof(superblock), 0) == sizeof(superblock))
-    return {};
-  return make_system_error(member.get_location());
+  return member.write_atomically({}, get_bytes(superblock));
 }
 
 Result<std::shared_ptr<MappedPool>> initialize_member(const NewPoolFile& file,

@@ -50,6 +50,7 @@ nlohmann::ordered_json make_replica_json(const MemberReport& member, const Repli
           {"file_size", status.identity.file_size},
           {"synchronized_bytes", status.synchronized_bytes},
           {"copied_bytes", status.copied_bytes},
+          {"is_durable", status.is_durable != 0},
           {"is_slow", reported_state != PartnerState::kNormal},
           {"is_excluded", reported_state == PartnerState::kExcluded},
           {"is_overloaded", status.is_overloaded != 0}};
@@ -84,6 +85,19 @@ nlohmann::ordered_json make_members_json(std::span<const MemberReport> members) 
                       {"replicas", replicas}});
   }
   return result;
+}
+
+std::string_view get_storage_kind(std::span<const MemberReport> members) {
+  bool has_durable_file = false;
+  bool has_volatile_file = false;
+  for (const MemberReport& member : members) {
+    for (const auto& [address, status] : member.replicas) {
+      if (status && status->record.state <= FileState::kSole)
+        (status->is_durable != 0 ? has_durable_file : has_volatile_file) = true;
+    }
+  }
+  if (has_durable_file) return has_volatile_file ? "mixed" : "durable";
+  return has_volatile_file ? "memory" : "unknown";
 }
 
 std::vector<std::string> list_member_warnings(std::span<const MemberReport> members) {

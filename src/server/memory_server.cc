@@ -14,6 +14,7 @@ namespace {
 
 constexpr unsigned kMaxDefaultThreadCount = 16;
 constexpr std::chrono::milliseconds kAcceptRetryDelay{200};
+constexpr uint64_t kMaxScrubRate = uint64_t{8} << 20;  // From a disk, in bytes per second.
 
 // These only free the memory of a peer that has vanished or stopped reading. It can reconnect.
 constexpr int kKeepAliveIdleSeconds = 30;
@@ -67,7 +68,16 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<Mapped
   TRY(server->open_port(options));
   if (options.is_formatted) {
     ServerContext& context = server->context_;
-    context.dirty_flag = TRY(server->pool_->acquire_dirty_flag());
+    if (options.paged_regions) {
+      TRY(server->pool_->check_unreplicated());
+      server->durable_file_ = TRY(DurableFile::start(*server->pool_, *options.paged_regions));
+      context.disk = server->durable_file_->get_context();
+      const LoggedChange change(context.disk.log,
+                                Region{kReplicaRecordOffset, sizeof(ReplicaRecord)});
+      record_unreplicated_use(context.memory);
+    } else {
+      context.dirty_flag = TRY(server->pool_->acquire_dirty_flag());
+    }
     TRY(context.history.begin_run(context.memory, generate_random_id()));
   }
   TRY(server->start_threads(options));
@@ -90,6 +100,18 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start_replica(
     page_sums = TRY(PageSumsFile::open_file(*server->pool_, configuration.has_had_sums_file));
     configuration.file.checksum_storage = page_sums->get_storage();
     configuration.file.is_restored = page_sums->is_replica_restored();
+  }
+  if (server->pool_ && options.paged_regions) {
+    ReplicaFile& file = configuration.file;
+    server->durable_file_ =
+        TRY(DurableFile::start(*server->pool_, *options.paged_regions, file.checksum_storage));
+    configuration.disk = context.disk = server->durable_file_->get_context();
+    file.checksum_storage = server->durable_file_->get_page_sums();
+    file.log = context.disk.log;
+    file.loader = context.disk.loader;
+    configuration.scrub_period = std::max<std::chrono::milliseconds>(
+        configuration.scrub_period, std::chrono::seconds(file.memory.get_size() / kMaxScrubRate));
+  } else if (server->pool_) {
     dirty_flag = TRY(DirtyFlag::acquire(*server->pool_, true));
   }
   context.replica = std::make_unique<ReplicaDriver>(configuration, key, std::move(dirty_flag),
@@ -116,6 +138,11 @@ MemoryServer::~MemoryServer() {
   if (context_.replica) context_.replica->close_links();
   const std::scoped_lock lock(context_.process->registry_mutex);
   context_.process->registries.erase(&context_.registry);
+}
+
+Result<void> MemoryServer::get_disk_failure() const {
+  const Result<void> result = durable_file_ ? context_.disk.log->get_failure() : Result<void>();
+  return result ? result : add_error_context(pool_->get_location(), result.error());
 }
 
 Result<void> MemoryServer::open_port(const ServerOptions& options) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "pool/mapped/mapped_pool.h"
+#include "server/durable/durable_file.h"
 #include "server/event_loop.h"
 #include "server/truncation_guard.h"
 
@@ -23,6 +24,8 @@ struct ServerOptions {
   // True if the pool has a valid superblock, whose page then holds the dirty flag and the batch
   // history. Otherwise the server stores nothing of its own.
   bool is_formatted = false;
+  // If set, the server is durable, and reads only these ascending regions from its file on demand.
+  std::optional<std::vector<Region>> paged_regions{};
   std::shared_ptr<ServerProcess> process{};  // Null selects a new one.
 };
 
@@ -47,6 +50,8 @@ class MemoryServer {
   const std::string& get_address() const { return address_; }
   std::string get_url() const { return std::string(kTcpScheme) + address_; }
   const ServerStatistics& get_statistics() const { return context_.statistics; }
+  // Of a durable server. After an error, it confirms nothing more.
+  Result<void> get_disk_failure() const;
   bool has_pool() const { return pool_ != nullptr; }
   // Null unless the server is a replica.
   ReplicaDriver* get_replica() const { return context_.replica.get(); }
@@ -60,6 +65,7 @@ class MemoryServer {
   std::shared_ptr<MappedPool> pool_;
   const std::unique_ptr<TruncationGuard> truncation_guard_;
   FileDescriptor pool_lock_;
+  std::unique_ptr<DurableFile> durable_file_;
   ServerContext context_;
   std::vector<std::unique_ptr<EventLoop>> event_loops_;
   FileDescriptor listener_;

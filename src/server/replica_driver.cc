@@ -13,6 +13,16 @@ namespace {
 constexpr auto kMinStallDuration = 4 * kTickPeriod;
 constexpr std::chrono::seconds kStallRecoveryDuration{1};
 
+// In failover timeouts. The primary closes the log of a backup only after 5.
+constexpr uint64_t kMaxDiskStallDuration = 4;
+
+bool is_ticket_claim(std::span<const std::byte> request) {
+  const Result<std::optional<Frame>> frame = take_frame(request);
+  if (!frame || !*frame || (*frame)->type != FrameType::kArbiterRequest) return false;
+  const auto message = decode_message<ArbiterRequest>(FrameType::kArbiterRequest, **frame);
+  return message && message->ticket.number != 0;
+}
+
 }  // namespace
 
 // Surrounds each step of the Replica.
@@ -51,7 +61,7 @@ class ReplicaDriver::Stream final : public LogStream {
   }
 
   void append_bytes(std::span<const std::byte> bytes) override {
-    if (!link_->append_bytes(bytes)) return;
+    if (driver_.has_disk_failed() || !link_->append_bytes(bytes)) return;
     Lock* lock = driver_.current_lock_;
     if (lock == nullptr || !lock->try_defer_flush(link_)) link_->wake_sender();
   }
@@ -96,12 +106,35 @@ ReplicaDriver::~ReplicaDriver() {
 }
 
 Result<void> ReplicaDriver::mark_file_replicated() {
-  if (page_sums_) TRY(page_sums_->confirm_replica());
+  if (page_sums_) {
+    TRY(configuration_.disk.log != nullptr ? page_sums_->confirm_replica_durably()
+                                           : page_sums_->confirm_replica());
+  }
   return configuration_.mark_file_replicated();
 }
 
 void ReplicaDriver::discard_overwritten_file() {
   if (dirty_flag_ && !dirty_flag_->is_intact()) replica_.discard_file();
+  if (has_disk_failed())
+    replica_.abandon_file(describe_error(configuration_.disk.log->get_failure().error()));
+}
+
+bool ReplicaDriver::has_disk_failed() const {
+  return configuration_.disk.log != nullptr && !configuration_.disk.log->get_failure();
+}
+
+// A sole replica waits for its disk, since no other could take its place.
+void ReplicaDriver::check_disk_progress() {
+  const auto [log, loader] = configuration_.disk;
+  if (log == nullptr) return;
+  const bool is_stalled = loader->is_stalled();
+  stalled_tick_count_ = log->is_stalled() || is_stalled ? stalled_tick_count_ + 1 : 0;
+  if (stalled_tick_count_ <= kMaxDiskStallDuration * configuration_.options.timeout_tick_count)
+    return;
+  const ReplicaStatus status = replica_.get_status();
+  if (status.role != ReplicaRole::kBackup && status.backup_log_id == 0) return;
+  log->record_failure({ETIMEDOUT, fmt::format("its disk has not answered for {} ms",
+                                              stalled_tick_count_ * kTickPeriod.count())});
 }
 
 void ReplicaDriver::start_timer() {
@@ -138,6 +171,7 @@ void ReplicaDriver::run_timer(const std::stop_token& stop_token) {
     visit_replica([&](Replica& replica) {
       if (is_overloaded) replica.record_overload();
       replica.handle_tick();
+      check_disk_progress();
       finished_links = take_finished_links();
     });
     const Clock::time_point end = Clock::now();
@@ -287,12 +321,14 @@ void ReplicaDriver::wake_released_sessions() {
 }
 
 Result<ScrubReply> ReplicaDriver::scrub_region(Region region, ScrubMode mode) {
+  if (const PageLoader* loader = configuration_.disk.loader) loader->load_regions({&region, 1});
   const PageIndexes suspect_pages = replica_.find_suspect_pages(region);
   const Lock lock(*this);
   return replica_.scrub_pages(suspect_pages, mode);
 }
 
-// The first pass begins after one period, since the start has verified every page.
+// The first pass begins after one period, since the start has verified every page that is not
+// paged.
 void ReplicaDriver::run_scrubber(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "replica-scrub");
   const uint64_t segment_count =
@@ -367,7 +403,12 @@ void ReplicaDriver::notify_subscriber(uint64_t subscriber_id) {
 }
 
 void ReplicaDriver::send_request(const std::string& address, ByteBuffer request) {
-  if (are_links_closed_) return;
+  if (are_links_closed_ || has_disk_failed()) return;
+  // A winner whose disk is stalled would stop the member. The claim is repeated at each poll.
+  if (stalled_tick_count_ > configuration_.options.timeout_tick_count / 2 &&
+      is_ticket_claim(request)) {
+    return;
+  }
   RequestTarget& target = request_targets_[address];
   if (!target.link) {
     target.link = std::make_shared<RequestLink>(
@@ -418,9 +459,10 @@ std::unique_ptr<LogStream> ReplicaDriver::open_log(const std::string& address, u
 void ReplicaDriver::prefault_join_region() {
   std::unique_lock lock(mutex_);
   if (are_links_closed_) return;
-  const std::span<std::byte> bytes =
-      configuration_.file.memory.get_bytes(replica_.get_next_join_region());
+  const Region region = replica_.get_next_join_region();
+  const std::span<std::byte> bytes = configuration_.file.memory.get_bytes(region);
   lock.unlock();
+  if (const PageLoader* loader = configuration_.disk.loader) loader->load_regions({&region, 1});
   madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ);
 }
 

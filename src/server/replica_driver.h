@@ -7,6 +7,7 @@
 
 #include "pool/integrity/dirty_flag.h"
 #include "pool/integrity/page_sums_file.h"
+#include "server/durable/disk_gate.h"
 #include "server/peer_links.h"
 #include "server/replication/replica.h"
 #include "server/truncation_guard.h"
@@ -21,11 +22,10 @@ struct ReplicaConfiguration {
   ReplicaFile file;
   std::function<Result<void>()> mark_file_replicated;
   bool has_had_sums_file = false;
+  DiskContext disk{};  // `file` has the same two pointers.
   std::chrono::milliseconds scrub_period = std::chrono::hours(1);  // Of one pass over the file.
 };
 
-// Makes a session's event loop call it again. Runs on any thread, under the driver's mutex.
-using Waker = std::function<void()>;
 using AddressHandler = std::function<void(const std::string&)>;
 
 class ReplicaDriver : private ReplicaEnvironment {
@@ -74,6 +74,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   Result<ByteBuffer> handle_request(const Frame& request);
   Result<ByteBuffer> receive_log(uint64_t& log_id, std::span<const std::byte>& bytes);
   void handle_closed_log(uint64_t log_id);
+  uint64_t get_chunk_size() const { return configuration_.options.chunk_size; }
   // `waker` runs once for each BackupAnswer::kApplied that the subscriber is due.
   void add_subscriber(uint64_t subscriber_id, const Waker& waker);
   // `handler` runs like a Waker, for each address that is new in the status.
@@ -100,9 +101,11 @@ class ReplicaDriver : private ReplicaEnvironment {
   Result<ScrubReply> scrub_region(Region region, ScrubMode mode);
   void verify_dependent_operations(std::span<PoolOperation> operations, uint64_t repair_version);
   void prefault_join_region();
+  bool has_disk_failed() const;
   // These require `mutex_`.
   Result<PrimaryRun*> find_run(uint64_t run_id);
   void discard_overwritten_file();
+  void check_disk_progress();
   void wake_released_sessions();
   void announce_new_addresses();
   std::vector<std::shared_ptr<PeerLink>> take_finished_links();
@@ -128,6 +131,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   std::mutex mutex_;
   Lock* current_lock_ = nullptr;  // Null while a link holds `mutex_`.
   bool are_links_closed_ = false;
+  uint64_t stalled_tick_count_ = 0;  // Of the disk.
   std::vector<std::string> arbiter_addresses_;
   std::vector<std::shared_ptr<PeerLink>> links_;  // Also the closed ones, until they have finished.
   std::map<std::string, RequestTarget> request_targets_;

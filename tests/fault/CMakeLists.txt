@@ -80,3 +80,11 @@ foreach(schedule host-network server-network replica-network partition-network
                                  $<TARGET_FILE:poolfs_cli> $<TARGET_FILE:poolfs_fault> ${schedule}
                          PROPERTIES PROCESSORS 4 COST 400)
 endforeach()
+
+set(on_disk ${PROJECT_SOURCE_DIR}/tests/durability/on-disk $<TARGET_FILE:poolfs_fault> run
+            server-faults --transport=tcp ${small_cluster} --seconds 4)
+poolfs_add_script_test(FaultScenario.server-faults/durable COMMAND ${on_disk} --servers 1
+                       PROPERTIES PROCESSORS 2)
+poolfs_add_script_test(FaultScenario.server-faults/durable_replicas=2
+                       COMMAND ${on_disk} --servers 2 --replicas=2 --cache-tree
+                       PROPERTIES PROCESSORS 2)

@@ -11,6 +11,7 @@ namespace {
 using simulation::kSamplingPeriod;
 
 constexpr uint64_t kSeedCount = 700;
+constexpr uint64_t kDurableSeedCount = 300;
 
 constexpr std::array kRequiredEvents = {
     "call has an unknown outcome",
@@ -69,6 +70,21 @@ TEST(ReplicaSimulationTest, RandomSeedsPassAndCoverEveryEvent) {
   for (const char* name : kRequiredEvents) EXPECT_NE(total_counts[name], 0) << name;
   for (const FaultKind& kind : list_fault_kinds()) {
     EXPECT_NE(total_counts[fmt::format("fault: {}", kind.name)], 0) << kind.name;
+  }
+}
+
+TEST(ReplicaSimulationTest, DurableReplicasSurvivePowerLosses) {
+  EventCounts total_counts;
+  for (uint64_t index = 0; index < kDurableSeedCount; index += kSamplingPeriod) {
+    const uint64_t seed = kFirstDurableSeed + index;
+    const Result<EventCounts> counts = run_random_seed(seed);
+    ASSERT_TRUE(counts) << "seed " << seed << ": " << describe_error(counts.error());
+    for (const auto& [name, count] : *counts) total_counts[name] += count;
+  }
+  for (const char* name :
+       {"a checkpoint releases pages", "a power loss drops a sector", "a start is interrupted",
+        "all machines lose power", "a power loss destroys the primary's disk"}) {
+    EXPECT_NE(total_counts[name], 0) << name;
   }
 }
 

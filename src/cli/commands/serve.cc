@@ -7,9 +7,11 @@
 #include "admin/pool_member.h"
 #include "cli/mkfs_options.h"
 #include "common/os/descriptor_limit.h"
+#include "common/thread/interruptible_sleep.h"
 #include "common/units.h"
 #include "pool/pool_url.h"
 #include "server/server_metrics.h"
+#include "tools/replicas/replica_storage.h"
 #include "tools/replicas/ring_formatter.h"
 #include "tools/replicas/ring_machine.h"
 #include "txn/connection/reconnecting_connection.h"
@@ -21,6 +23,7 @@ using StoppableTask = std::function<Result<void>(const std::stop_token&)>;
 
 constexpr std::chrono::milliseconds kMinFailoverTimeout{200};
 constexpr std::chrono::hours kMaxFailoverTimeout{1};
+constexpr std::chrono::milliseconds kDiskCheckPeriod{250};
 
 struct ServeArguments {
   std::string pool_path;
@@ -182,9 +185,14 @@ Result<int> serve_single_copy(const ServeArguments& arguments) {
       return tl::make_unexpected(pool_context.error());
     spdlog::warn("{}", describe_error(pool_context.error()));
   }
+  options.paged_regions = TRY(list_paged_regions(*pool));
   const auto server = TRY(MemoryServer::start(pool, options));
+  const auto wait_for_disk_failure = [&](const std::stop_token& stop_token) -> Result<void> {
+    while (sleep_unless_stopped(kDiskCheckPeriod, stop_token)) TRY(server->get_disk_failure());
+    return {};
+  };
   ReplicaGroup no_replicas;
-  return serve_until_stopped(arguments, server->get_url(), no_replicas);
+  return serve_until_stopped(arguments, server->get_url(), no_replicas, {wait_for_disk_failure});
 }
 
 Result<int> run_serve(ServeArguments& arguments) {

@@ -87,8 +87,8 @@ std::string get_server_list(const ServerStatus& server) {
 }
 
 void print_json_status(const std::string& location, const PoolStatus& status,
-                       std::span<const ServerStatus> servers,
-                       std::span<const MemberReport> members) {
+                       std::span<const ServerStatus> servers, std::span<const MemberReport> members,
+                       std::string_view storage_kind) {
   auto hosts = nlohmann::ordered_json::array();
   for (const HostStatus& host : status.hosts) {
     hosts.push_back({{"index", host.index},
@@ -111,6 +111,7 @@ void print_json_status(const std::string& location, const PoolStatus& status,
       {{"pool", location},
        {"format_version", status.format_version},
        {"active_level", status.active_level},
+       {"storage", storage_kind},
        {"pool_size", status.pool_size},
        {"image_size", status.image_size},
        {"block_size", kBlockSize},
@@ -180,10 +181,11 @@ void print_partition_table(std::span<const SpaceUsage> spaces,
   }
 }
 
-void print_text_status(const std::string& location, const PoolStatus& status) {
-  fmt::print("{}: format version {}, size {}, base image {}, lease {} s\n\n", location,
+void print_text_status(const std::string& location, const PoolStatus& status,
+                       std::string_view storage_kind) {
+  fmt::print("{}: format version {}, size {}, base image {}, lease {} s\nstorage: {}\n\n", location,
              status.format_version, format_size(status.pool_size), format_size(status.image_size),
-             std::chrono::duration<double>(status.lease).count());
+             std::chrono::duration<double>(status.lease).count(), storage_kind);
   fmt::print("{:<14} {:>12} {:>12} {:>7}\n", "RESOURCE", "USED", "CAPACITY", "USE");
   for (const SpaceResource& resource : kSpaceResources) {
     const Usage& usage = status.space.*resource.usage;
@@ -237,11 +239,14 @@ Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
     is_replicated = pool->is_remote() && TRY(fetch_unchecked_superblock(*pool)).is_replicated();
     return read_pool_status(pool);
   }();
-  if (is_replicated) members = fetch_member_reports(TRY(parse_pool_url(location)), key);
+  if (is_replicated || (is_remote && status))
+    members = fetch_member_reports(TRY(parse_pool_url(location)), key);
+  const std::string_view storage_kind = is_remote ? get_storage_kind(members) : "mapped";
+  if (!is_replicated) members.clear();
   if (!arguments.is_json) {
     if (arguments.should_watch) std::fputs(isatty(STDOUT_FILENO) ? "\033[H\033[J" : "\n", stdout);
     if (status) {
-      print_text_status(location, *status);
+      print_text_status(location, *status, storage_kind);
       print_partition_table(status->partition_spaces, pool->get_server_statuses());
       tree_table.print_trees(status->cache_trees);
       for (const CacheTreeStatus& tree : status->cache_trees) {
@@ -253,7 +258,7 @@ Result<void> print_status(const StatusArguments& arguments, const TokenKey& key,
     }
     print_member_table(members);
   } else if (status) {
-    print_json_status(location, *status, pool->get_server_statuses(), members);
+    print_json_status(location, *status, pool->get_server_statuses(), members, storage_kind);
   } else if (!members.empty()) {
     print_json_line({{"pool", location}, {"members", make_members_json(members)}});
   }

@@ -70,6 +70,10 @@ Result<uint64_t> BatchHistory::advance_position() {
   return make_error(ESTALE, "the pool was overwritten during a batch");
 }
 
+uint64_t load_latest_position(const PoolMemory& memory) {
+  return std::ranges::max(load_runs(memory).value_or(RunWords{}), {}, &Word::value).value;
+}
+
 Result<void> clear_batch_history(const PoolMemory& memory) {
   RunWords runs = TRY(load_runs(memory));
   for (Word& run : runs) run.tag = 0;

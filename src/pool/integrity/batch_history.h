@@ -56,6 +56,8 @@ class BatchHistory {
   std::atomic<bool> is_overwritten_ = false;
 };
 
+// The highest position of any run, or 0 if `memory` ends before the history.
+uint64_t load_latest_position(const PoolMemory& memory);
 // Makes every earlier client fail. No server may be running.
 Result<void> clear_batch_history(const PoolMemory& memory);
 

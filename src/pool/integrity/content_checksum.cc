@@ -5,6 +5,7 @@
 
 #include "common/bits.h"
 #include "common/thread/parallel_tasks.h"
+#include "pool/durable/page_loader.h"
 #include "pool/integrity/word_sum.h"
 #include "pool/mapped/batch_executor.h"
 #include "pool/member_label.h"
@@ -18,6 +19,7 @@ constexpr uint64_t kValidTag = 0x6d75'736b'6365'6863;
 constexpr uint64_t kMaxChangedPageCount =
     2 * kMaxBatchOperations + kMaxBatchBytes / ContentChecksum::kDefaultPageSize + 1;
 constexpr uint64_t kPagesPerTask = 16384;
+constexpr uint64_t kPagesPerLoad = 512;
 constexpr size_t kThreadCount = 8;
 
 bool have_overlap(Region first, Region second) {
@@ -54,11 +56,13 @@ size_t ContentChecksum::compute_storage_size(uint64_t file_size, uint64_t page_s
 
 ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
                                  std::vector<Region> covered_regions, bool is_maintained,
-                                 uint64_t page_size, std::span<uint64_t> storage)
+                                 uint64_t page_size, std::span<uint64_t> storage, ChangeLog* log,
+                                 const PageLoader* loader)
     : memory_(memory),
       address_(address),
       covered_regions_(std::move(covered_regions)),
       page_size_(page_size),
+      log_(log),
       private_storage_(storage.empty() ? compute_storage_size(memory.get_size(), page_size) : 0),
       header_copy_(std::min(memory.get_size(), kMemberHeaderSize)) {
   if (storage.empty()) storage = private_storage_;
@@ -67,21 +71,14 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
   changed_pages_ = storage.subspan(page_sums_.size());
   update_header_copy({PoolOffset{}, header_copy_.size()});
 
-  std::vector<uint64_t> computed_sums(page_sums_.size());
-  const auto compute_page_sums = [&](size_t task_index) {
-    const uint64_t end_index = std::min((task_index + 1) * kPagesPerTask, page_sums_.size());
-    for (uint64_t index = task_index * kPagesPerTask; index < end_index; ++index) {
-      computed_sums[index] = compute_page_sum(index, memory.get_bytes(get_page(index)));
-    }
-    return Result<void>();
-  };
-  std::ignore = run_parallel_tasks(divide_up(page_sums_.size(), kPagesPerTask), kThreadCount,
-                                   compute_page_sums);
-
   Word word;
   if (is_maintained) memory.try_load(address, word);
+  const bool has_current_sums =
+      word == Word{std::reduce(page_sums_.begin(), page_sums_.end()), kValidTag};
+  std::vector<uint64_t> computed_sums = compute_page_sums(loader, has_current_sums);
   if (!adopt_stored_sums(word, computed_sums)) page_sums_ = std::move(computed_sums);
   std::ranges::copy(page_sums_, stored_sums_.begin());
+  if (log_ != nullptr && !has_current_sums) log_->save_page_sums();
   sum_ = std::reduce(page_sums_.begin(), page_sums_.end());
   initial_stored_sum_ = word.tag == kValidTag ? word.value : sum_;
   if (!marks_.empty() || initial_stored_sum_ != sum_) {
@@ -89,6 +86,25 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
   } else if (word.tag == kValidTag) {
     state_ = ChecksumState::kVerified;
   }
+}
+
+std::vector<uint64_t> ContentChecksum::compute_page_sums(const PageLoader* loader,
+                                                         bool trusts_paged_sums) const {
+  std::vector<uint64_t> sums = page_sums_;
+  const auto compute_part = [&](size_t task_index) {
+    const uint64_t end_index = std::min((task_index + 1) * kPagesPerTask, sums.size());
+    for (uint64_t index = task_index * kPagesPerTask; index < end_index; ++index) {
+      const Region page = get_page(index);
+      if (loader != nullptr && trusts_paged_sums && loader->is_paged(page)) continue;
+      if (loader != nullptr && !trusts_paged_sums && index % kPagesPerLoad == 0)
+        loader->load_regions({{{page.offset, kPagesPerLoad * page_size_}}});
+      sums[index] = compute_page_sum(index, memory_.get_bytes(page));
+    }
+    return Result<void>();
+  };
+  std::ignore =
+      run_parallel_tasks(divide_up(sums.size(), kPagesPerTask), kThreadCount, compute_part);
+  return sums;
 }
 
 bool ContentChecksum::adopt_stored_sums(const Word& word, std::span<const uint64_t> computed_sums) {
@@ -199,6 +215,7 @@ uint64_t ContentChecksum::compute_page_sum(uint64_t page_index,
 }
 
 void ContentChecksum::set_page_sum(uint64_t page_index, uint64_t sum) {
+  const LoggedChange change(log_);
   store_changed_pages(std::array{page_index});
   add_to_sums(page_index, sum - get_page_sum(page_index));
   store_expected_sum();
@@ -235,6 +252,7 @@ bool ContentChecksum::restore_header_part(Region region) {
 
 // A batch that only reads may load these words meanwhile.
 void ContentChecksum::store_repaired_words(PoolOffset offset, std::span<const std::byte> bytes) {
+  const LoggedChange change(log_, Region{offset, bytes.size()});
   ++repair_version_;
   for (size_t position = 0; position < bytes.size(); position += sizeof(Word)) {
     Word word;
@@ -249,16 +267,19 @@ void ContentChecksum::store_repaired_words(PoolOffset offset, std::span<const st
 void ContentChecksum::add_to_sums(uint64_t page_index, uint64_t difference) {
   const uint64_t page_sum = get_page_sum(page_index) + difference;
   __atomic_store_n(&page_sums_[page_index], page_sum, __ATOMIC_RELAXED);
+  const LoggedChange change(log_);
+  change.add_page_sum(page_index);
   stored_sums_[page_index] = page_sum;
   sum_ += difference;
 }
 
 void ContentChecksum::store_checksum(const Word& word) const {
+  const LoggedChange change(log_, Region{address_, sizeof(word)});
   BatchExecutor(memory_).push_back(PoolOperation::make_store(address_, word));
 }
 
 ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> regions)
-    : checksum_(checksum) {
+    : checksum_(checksum), logged_change_(checksum.log_, regions) {
   const uint64_t page_size = checksum.page_size_;
   if (!std::ranges::is_sorted(regions, {}, &Region::offset))
     std::ranges::sort(regions, {}, &Region::offset);

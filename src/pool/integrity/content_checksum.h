@@ -21,9 +21,12 @@
 #include <map>
 #include <optional>
 
+#include "pool/durable/change_log.h"
 #include "pool/mapped/pool_memory.h"
 
 namespace poolfs {
+
+class PageLoader;
 
 // The most reliable state comes first.
 enum class ChecksumState : uint8_t {
@@ -68,6 +71,7 @@ class ContentChecksum {
     void add_part(Region region);
 
     ContentChecksum& checksum_;
+    const LoggedChange logged_change_;
     std::vector<ChangedPage> pages_;
     std::vector<ChangedPart> parts_;  // Disjoint.
     bool has_mirrored_region_ = false;
@@ -79,9 +83,12 @@ class ContentChecksum {
   // Reads all `covered_regions`, which are word-aligned, disjoint and ascending, and stores nothing
   // in `memory`. The word at `address` is compared with the result only if `is_maintained`.
   // `storage` is empty, or keeps the expected sums for the next process. It may have any content.
+  // `log` and `loader` are those of a durable server. Paged regions are then read only if `storage`
+  // does not belong to the word.
   ContentChecksum(const PoolMemory& memory, PoolOffset address, std::vector<Region> covered_regions,
                   bool is_maintained, uint64_t page_size = kDefaultPageSize,
-                  std::span<uint64_t> storage = {});
+                  std::span<uint64_t> storage = {}, ChangeLog* log = nullptr,
+                  const PageLoader* loader = nullptr);
   ContentChecksum(const ContentChecksum&) = delete;
   ContentChecksum& operator=(const ContentChecksum&) = delete;
 
@@ -136,6 +143,7 @@ class ContentChecksum {
  private:
   // Calls `visit` with the Region of each covered part.
   void visit_covered_parts(Region page, const auto& visit) const;
+  std::vector<uint64_t> compute_page_sums(const PageLoader* loader, bool trusts_paged_sums) const;
   // Returns false if `stored_sums_` do not belong to the checksum `word`.
   bool adopt_stored_sums(const Word& word, std::span<const uint64_t> computed_sums);
   bool is_header_page(uint64_t page_index) const {
@@ -154,6 +162,7 @@ class ContentChecksum {
   const PoolOffset address_;
   const std::vector<Region> covered_regions_;
   const uint64_t page_size_;
+  ChangeLog* const log_;
   std::vector<uint64_t> private_storage_;
   std::vector<uint64_t> page_sums_;
   std::span<uint64_t> stored_sums_;    // The copy of `page_sums_` for the next process.

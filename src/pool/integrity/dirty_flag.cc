@@ -18,6 +18,8 @@ namespace {
 
 constexpr uint64_t kInUse = 1;
 constexpr unsigned kFileHashBits = 32;
+// In place of a boot hash, which is odd or 0.
+constexpr uint64_t kLogMarker = 0x4c4f'4700;
 
 uint32_t hash_text(const std::string& text) { return XXH32(text.data(), text.size(), 0); }
 
@@ -41,11 +43,10 @@ Result<uint64_t> compute_identity(const FileDescriptor& file) {
   return boot_hash << kFileHashBits | std::max(file_hash, 1U);
 }
 
-uint64_t get_generation(const Word& flag) { return flag.value >> 1; }
-
 // Returns null if `flag` is clear, or was set for this very file since the latest boot.
 const char* find_identity_mismatch(const Word& flag, uint64_t identity) {
   if ((flag.value & kInUse) == 0) return nullptr;
+  if (names_log(flag)) return "was in use by a durable server, whose log is missing or unusable";
   const uint64_t marked_boot = flag.tag >> kFileHashBits;
   const uint64_t current_boot = identity >> kFileHashBits;
   if (marked_boot != current_boot && marked_boot != 0 && current_boot != 0) {
@@ -106,6 +107,18 @@ Result<void> sync_and_clear_flag(const MappedPool& pool, const Word& flag) {
 }
 
 }  // namespace
+
+Word make_dirty_flag(uint64_t generation, uint64_t log_id) {
+  return {.value = generation << 1 | (log_id != 0 ? kInUse : 0), .tag = log_id};
+}
+
+uint64_t make_log_id(uint64_t random_value) {
+  return kLogMarker << kFileHashBits | static_cast<uint32_t>(random_value);
+}
+
+bool names_log(const Word& flag) {
+  return (flag.value & kInUse) != 0 && flag.tag >> kFileHashBits == kLogMarker;
+}
 
 Result<std::shared_ptr<DirtyFlag>> DirtyFlag::acquire(const MappedPool& pool, bool is_exclusive) {
   FileDescriptor file = TRY(pool.reopen_file());

@@ -29,6 +29,13 @@ inline constexpr PoolOffset kDirtyFlagOffset{2048};
 // {offset of the trailer, its ID}, or zero if there is none. The trailer is {generation, ID}.
 inline constexpr PoolOffset kTrailerReferenceOffset{2064};
 
+inline uint64_t get_generation(const Word& flag) { return flag.value >> 1; }
+// The flag of a durable server, which holds no DirtyFlag. With a `log_id` of 0, it is clear.
+Word make_dirty_flag(uint64_t generation, uint64_t log_id);
+// The result is no identity of a file, so every holder refuses a flag that has it.
+uint64_t make_log_id(uint64_t random_value);
+bool names_log(const Word& flag);
+
 // Held by a process while it may store to a mapped pool. Must not outlive the pool.
 class DirtyFlag {
  public:

@@ -8,6 +8,7 @@
 #include "pool/integrity/content_checksum.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/integrity/replica_record.h"
+#include "pool/mapped/side_file.h"
 
 namespace poolfs {
 namespace {
@@ -31,6 +32,11 @@ Result<uint64_t> load_birth_time(const std::string& path) {
   return time.tv_sec * uint64_t{1'000'000'000} + time.tv_nsec;
 }
 
+Result<void> remove_start_file(const std::string& path) {
+  if (unlink(path.c_str()) == 0 || errno == ENOENT) return {};
+  return make_system_error(path);
+}
+
 // Generations are comparable only between the states of one inode with one trailer ID.
 Result<uint64_t> load_file_id(const MappedPool& replica) {
   return TRY(load_file_status(replica.get_file(), replica.get_location())).st_ino ^
@@ -41,22 +47,8 @@ Result<uint64_t> load_file_id(const MappedPool& replica) {
 
 Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& replica,
                                                               bool is_expected) {
-  const std::string& location = replica.get_location();
-  const struct stat replica_status = TRY(load_file_status(replica.get_file(), location));
-  std::error_code error;
-  const std::filesystem::path replica_path = std::filesystem::canonical(location, error);
-  if (error) return make_error(error.value(), "{}: {}", location, error.message());
-  const std::string prefix = replica_path.parent_path() / ("." + replica_path.filename().string());
-  const std::string path = prefix + ".sums";
-  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  if (!file.is_valid()) return make_system_error(path);
-  const struct stat status = TRY(load_file_status(file, path));
-  // Any user can create a file in /dev/shm.
-  if (!S_ISREG(status.st_mode) || status.st_nlink != 1 ||
-      (status.st_uid != geteuid() && status.st_uid != replica_status.st_uid)) {
-    return make_error(EPERM, "{}: is not a regular file of this user with one link; remove it",
-                      path);
-  }
+  const std::string path = TRY(get_side_file_path(replica, kSumsSuffix));
+  FileDescriptor file = TRY(open_side_file(replica, path, O_CREAT));
   const size_t count = kHeaderCount + ContentChecksum::compute_storage_size(replica.get_size());
   const auto size = static_cast<off_t>(count * sizeof(uint64_t));
   // A store to a hole would raise SIGBUS on a full file system.
@@ -66,7 +58,7 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
   if (address == MAP_FAILED) return make_system_error(path);
   auto sums =
       std::make_unique<PageSumsFile>(replica, std::span(static_cast<uint64_t*>(address), count),
-                                     prefix + ".start", std::move(file));
+                                     TRY(get_side_file_path(replica, "start")), std::move(file));
 
   // A replica without the feature bit, but with a header, is a copy from before an upgrade.
   uint64_t& start_time = sums->mapping_[kStartTime];
@@ -88,19 +80,40 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
 PageSumsFile::~PageSumsFile() { munmap(mapping_.data(), mapping_.size_bytes()); }
 
 bool PageSumsFile::has_matching_header() const {
-  return load_birth_time(start_path_) == mapping_[kStartTime] &&
+  return (load_birth_time(start_path_) == mapping_[kStartTime] ||
+          load_birth_time(get_second_start_path()) == mapping_[kStartTime]) &&
          load_dirty_generation(replica_) >= mapping_[kGeneration];
 }
 
-Result<void> PageSumsFile::confirm_replica() {
-  if (unlink(start_path_.c_str()) != 0 && errno != ENOENT) return make_system_error(start_path_);
-  start_file_.reset(open(start_path_.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!start_file_.is_valid()) return make_system_error(start_path_);
-  confirmed_header_[kStartTime] = TRY(load_birth_time(start_path_));
+Result<void> PageSumsFile::create_start_file(const std::string& path) {
+  TRY(remove_start_file(path));
+  start_file_.reset(open(path.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!start_file_.is_valid()) return make_system_error(path);
+  confirmed_header_[kStartTime] = TRY(load_birth_time(path));
   confirmed_header_[kFileId] = TRY(load_file_id(replica_));
   confirmed_header_[kGeneration] = load_dirty_generation(replica_);
+  return {};
+}
+
+Result<void> PageSumsFile::confirm_replica() {
+  TRY(create_start_file(start_path_));
   std::ranges::copy(confirmed_header_, mapping_.begin());
   is_replica_restored_ = false;
+  return remove_start_file(get_second_start_path());
+}
+
+Result<void> PageSumsFile::confirm_replica_durably() {
+  if (is_confirmed_durably_) return {};
+  std::string old_path = get_second_start_path();
+  std::string new_path = start_path_;
+  if (load_birth_time(new_path) == mapping_[kStartTime]) std::swap(old_path, new_path);
+  TRY(create_start_file(new_path));
+  TRY(sync_directory_of(new_path));
+  TRY(sync_files());
+  TRY(remove_start_file(old_path));
+  TRY(sync_directory_of(old_path));
+  is_replica_restored_ = false;
+  is_confirmed_durably_ = true;
   return {};
 }
 

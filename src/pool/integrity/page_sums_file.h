@@ -5,6 +5,8 @@
 // Before a process changes the replica's content, it creates the empty *start file* `.NAME.start`
 // anew, and records its birth time and the replica's generation in the sums file. An older copy of
 // the replica has a lower generation, and an older copy of the sums file has another birth time.
+// A durable server alternates between that name and `.NAME.start2`, so that a power loss leaves the
+// start file that the header names.
 #pragma once
 
 #include "pool/mapped/mapped_pool.h"
@@ -14,6 +16,8 @@ namespace poolfs {
 // Must not outlive the replica's MappedPool.
 class PageSumsFile {
  public:
+  static constexpr uint64_t kStorageOffset = 24;
+
   // Creates the file if it is absent. The caller holds the server lock of `replica`, and has not
   // stored to it yet. `is_expected` says that an earlier server has had a sums file.
   static Result<std::unique_ptr<PageSumsFile>> open_file(const MappedPool& replica,
@@ -37,13 +41,19 @@ class PageSumsFile {
   bool is_replica_restored() const { return is_replica_restored_; }
   // The caller holds the dirty flag, and has not changed the replica's content yet.
   Result<void> confirm_replica();
+  // The same for a durable server. Later calls do nothing.
+  Result<void> confirm_replica_durably();
   // Also rewrites the header, so that damage during this run does not count as a restore.
   Result<void> sync_files() const;
 
  private:
   enum HeaderIndex : size_t { kStartTime, kFileId, kGeneration, kHeaderCount };
+  static_assert(kStorageOffset == kHeaderCount * sizeof(uint64_t));
 
+  std::string get_second_start_path() const { return start_path_ + "2"; }
   bool has_matching_header() const;
+  // Also sets `confirmed_header_`.
+  Result<void> create_start_file(const std::string& path);
 
   const MappedPool& replica_;
   const FileDescriptor file_;
@@ -52,6 +62,7 @@ class PageSumsFile {
   FileDescriptor start_file_;  // Invalid until confirm_replica().
   std::array<uint64_t, kHeaderCount> confirmed_header_{};
   bool is_replica_restored_ = false;
+  bool is_confirmed_durably_ = false;
 };
 
 }  // namespace poolfs

@@ -8,7 +8,9 @@
 
 #include <algorithm>
 
+#include "common/bits.h"
 #include "common/os/standard_streams.h"
+#include "pool/durable/log_file.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/integrity/replica_record.h"
 #include "pool/mapped/backing_store.h"
@@ -55,7 +57,13 @@ Result<std::shared_ptr<MappedPool>> map_pool(const std::string& location, FileDe
   TRY(check_cpu_features(has_write_back));
 
   if (!TRY(try_set_file_lock(file, F_RDLCK, LockByte::kMapping))) {
-    return make_error(EBUSY, "`poolfs mkfs` or `poolfs upgrade` is running; wait until it ends");
+    if (TRY(is_locked_elsewhere(file, LockByte::kServer))) {
+      return make_error(EBUSY,
+                        "another memory server holds this pool, and serves it durably, so no other "
+                        "process may map the file; use the pool's URL, or stop that server first");
+    }
+    return make_error(
+        EBUSY, "`poolfs mkfs`, `poolfs upgrade` or a recovery is running; wait until it ends");
   }
   // mkfs replaces a file only while it holds that lock.
   if (struct stat current{};
@@ -85,7 +93,9 @@ Result<std::shared_ptr<MappedPool>> MappedPool::open_path(const std::filesystem:
                       path.string());
   }
   if (!file.is_valid()) return make_system_error(path.string());
-  return add_location(map_pool(path, std::move(file), options), path);
+  auto pool = TRY(add_location(map_pool(path, std::move(file), options), path));
+  TRY(recover_pool_file(*pool));
+  return pool;
 }
 
 Result<std::shared_ptr<MappedPool>> MappedPool::create_file(const std::filesystem::path& path,
@@ -118,7 +128,12 @@ Result<void> MappedPool::revoke_incarnation(uint64_t /*incarnation*/) {
 }
 
 Result<std::shared_ptr<DirtyFlag>> MappedPool::acquire_dirty_flag() {
-  if (!is_replica(memory_)) return DirtyFlag::acquire(*this);
+  TRY(check_unreplicated());
+  return DirtyFlag::acquire(*this);
+}
+
+Result<void> MappedPool::check_unreplicated() const {
+  if (!is_replica(memory_)) return {};
   return make_error(
       EINVAL,
       "{0}: is one copy of a replicated pool; serve it with --peer or --machines, and "
@@ -163,6 +178,24 @@ Result<FileDescriptor> MappedPool::reopen_file() const {
 Result<void> MappedPool::sync_prefix(uint64_t size) const {
   if (TRY(is_device()) || msync(mapping_.get_bytes().data(), size, MS_SYNC) == 0) return {};
   return make_system_error(fmt::format("cannot write {} to its storage", location_));
+}
+
+Result<void> MappedPool::make_mapping_private(std::span<const Region> paged_regions) {
+  is_private_ = true;
+  // A mapping can outlive a killed process for a moment, and must not keep the lock of `file_`.
+  const Result<void> result = mapping_.make_private(TRY(reopen_file()).get(), paged_regions);
+  return result ? result : add_error_context(location_, result.error());
+}
+
+Result<void> MappedPool::write_atomically(PoolOffset offset,
+                                          std::span<const std::byte> bytes) const {
+  if (is_private_) {
+    copy_bytes(bytes, memory_.get_bytes({offset, bytes.size()}));
+  } else if (pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) !=
+             std::ssize(bytes)) {
+    return make_system_error(location_);
+  }
+  return {};
 }
 
 Result<bool> MappedPool::is_open_elsewhere() const {

@@ -21,7 +21,8 @@ struct MappedPoolOptions {
 // A pool file or DAX device in this process's address space. Connections must not outlive it.
 class MappedPool final : public Pool {
  public:
-  // Takes constant time: pages are mapped on first use.
+  // Pages are mapped on first use. Replays the log of a durable server that did not stop cleanly,
+  // and fails with EBUSY while such a server runs.
   static Result<std::shared_ptr<MappedPool>> open_path(const std::filesystem::path& path,
                                                        const MappedPoolOptions& options = {});
   // Creates a zero-filled file with mode 0600 and allocates all its backing store, so that a full
@@ -40,6 +41,8 @@ class MappedPool final : public Pool {
   Result<std::shared_ptr<DirtyFlag>> acquire_dirty_flag() override;
   Result<bool> has_older_server() const override;
 
+  // Fails with EINVAL for the file of a replica.
+  Result<void> check_unreplicated() const;
   const PoolMemory& get_memory() const { return memory_; }
   std::span<std::byte> get_mapped_bytes() const { return mapping_.get_bytes(); }
   const FileDescriptor& get_file() const { return file_; }
@@ -48,6 +51,11 @@ class MappedPool final : public Pool {
   Result<FileDescriptor> reopen_file() const;
   // Writes the first `size` bytes of a pool file to its storage. Does nothing for a device.
   Result<void> sync_prefix(uint64_t size) const;
+
+  // For a durable server: no store reaches the file from now on. See MemoryMapping::make_private().
+  Result<void> make_mapping_private(std::span<const Region> paged_regions);
+  // A kill does not tear this write of at most one page.
+  Result<void> write_atomically(PoolOffset offset, std::span<const std::byte> bytes) const;
 
   // True if another MappedPool on this machine, in any process, has the same file or device open.
   Result<bool> is_open_elsewhere() const;
@@ -64,6 +72,7 @@ class MappedPool final : public Pool {
   FileDescriptor file_;
   MemoryMapping mapping_;
   PoolMemory memory_;
+  bool is_private_ = false;
 };
 
 // No store to the result reaches the file of `pool`.

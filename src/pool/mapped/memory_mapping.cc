@@ -1,13 +1,64 @@
 #include "pool/mapped/memory_mapping.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <memory>
 
+#include "common/bits.h"
 #include "common/thread/thread_sanitizer.h"
 #include "pool/mapped/backing_store.h"
 
 namespace poolfs {
+namespace {
+
+// Pages of zeros are not touched, so that an unused part of the pool takes no memory.
+Result<void> read_into_memory(int descriptor, off_t offset, std::span<std::byte> output) {
+  constexpr size_t kPageSize = 4096;
+  const std::vector<std::byte> zeros(kPageSize);
+  std::vector<std::byte> buffer(kHugePageSize);
+  while (!output.empty()) {
+    const auto size = static_cast<ssize_t>(std::min(buffer.size(), output.size()));
+    errno = EIO;  // For a short read.
+    if (pread(descriptor, buffer.data(), size, offset) != size)
+      return make_system_error(fmt::format("cannot read {} bytes at offset {}", size, offset));
+    posix_fadvise(descriptor, offset, size, POSIX_FADV_DONTNEED);
+    for (ssize_t start = 0; start < size; start += kPageSize) {
+      const auto page = std::span(buffer).subspan(start, std::min<size_t>(kPageSize, size - start));
+      if (std::memcmp(page.data(), zeros.data(), page.size()) != 0)
+        copy_bytes(page, output.subspan(start));
+    }
+    offset += size;
+    output = output.subspan(size);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> MemoryMapping::make_private(int descriptor, std::span<const Region> paged_regions) {
+  const auto map_range = [&](uint64_t start, uint64_t end, bool is_paged) -> Result<void> {
+    if (start == end) return {};
+    const std::span<std::byte> bytes = bytes_.subspan(start, end - start);
+    const int flags = MAP_PRIVATE | MAP_NORESERVE | MAP_FIXED | (is_paged ? 0 : MAP_ANONYMOUS);
+    if (mmap(bytes.data(), bytes.size(), PROT_READ | PROT_WRITE, flags, is_paged ? descriptor : -1,
+             static_cast<off_t>(is_paged ? start : 0)) == MAP_FAILED) {
+      return make_system_error(fmt::format("cannot map {} bytes", bytes.size()));
+    }
+    madvise(bytes.data(), bytes.size(), is_paged ? MADV_RANDOM : MADV_HUGEPAGE);
+    madvise(bytes.data(), bytes.size(), MADV_DONTDUMP);
+    return is_paged ? Result<void>()
+                    : read_into_memory(descriptor, static_cast<off_t>(start), bytes);
+  };
+  uint64_t start = 0;
+  for (const Region& region : paged_regions) {
+    TRY(map_range(start, to_integer(region.offset), false));
+    start = to_integer(region.offset + region.size);
+    TRY(map_range(to_integer(region.offset), start, true));
+  }
+  return map_range(start, bytes_.size(), false);
+}
 
 Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment,
                                               bool is_copy_on_write) {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/os/mapped_memory.h"
+#include "pool/pool.h"
 
 namespace poolfs {
 
@@ -17,6 +18,11 @@ class MemoryMapping {
   // Maps the first `size` bytes of `descriptor` at a multiple of `alignment`.
   static Result<MemoryMapping> map_file(int descriptor, uint64_t size, uint64_t alignment,
                                         bool is_copy_on_write = false);
+
+  // Replaces the mapping by a private one of `descriptor` at the same address. Only the
+  // page-aligned and ascending `paged_regions` stay backed by the file. The rest is read into
+  // memory now.
+  Result<void> make_private(int descriptor, std::span<const Region> paged_regions);
 
   std::span<std::byte> get_bytes() const { return bytes_; }
 

@@ -93,6 +93,7 @@ struct ReplicaStatusFields {
   uint64_t descriptor_budget = 0;  // This replica's share of its process's limit. 0 is unknown.
   uint64_t table_version = 0;      // Of the machine table that this replica follows.
   uint64_t is_leaving = 0;  // That table does not have this replica, or has it as a move's source.
+  uint64_t is_durable = 0;  // See docs/durability.md.
 
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
   // It neither serves nor receives a log.

@@ -39,7 +39,7 @@ Result<ByteBuffer> Replica::receive_log(uint64_t& log_id, std::span<const std::b
 
 Result<uint64_t> Replica::accept_log(const Frame& record) {
   const auto begin = TRY(decode_message<LogBegin>(FrameType::kLogBegin, record));
-  const bool is_handover = begin.needs_copy == 0;
+  const bool is_handover = begin.copy_mode == CopyMode::kNone;
   if (begin.target_state_id != state_id_ || begin.identity != file_.identity || begin.log_id == 0 ||
       !get_status().can_accept_log() || (is_handover && tickets_.is_claiming())) {
     return make_error(ECANCELED, "the log is obsolete");
@@ -52,7 +52,8 @@ Result<uint64_t> Replica::accept_log(const Frame& record) {
   } else {
     set_role(ReplicaRole::kJoining, "it catches up with the primary");
   }
-  receiver_ = std::make_unique<LogReceiver>(options_, file_, checksum_, environment_, !is_handover);
+  receiver_ =
+      std::make_unique<LogReceiver>(options_, file_, checksum_, environment_, begin.copy_mode);
   return begin.log_id;
 }
 
@@ -62,7 +63,7 @@ Result<void> Replica::apply_record(const Frame& record) {
   const auto end = TRY(decode_message<LogEnd>(record.type, record));
   if (end.suspended_state_id == 0) {
     is_retired_ = true;
-    record_retirement(file_.memory, record_);
+    store_record(record_);
     set_role(ReplicaRole::kUnassigned, "a new replica has replaced it, and it can be stopped");
   } else {
     accept_handover(end.suspended_state_id);

@@ -4,15 +4,36 @@
 
 namespace poolfs {
 
+std::vector<Region> list_record_regions(std::span<const std::byte> bytes, uint64_t chunk_size) {
+  std::vector<Region> regions;
+  std::ignore = [&]() -> Result<void> {
+    while (const std::optional<Frame> record = TRY(take_frame(bytes))) {
+      FrameReader reader(record->body);
+      if (record->type == FrameType::kLogChunk)
+        regions.push_back(
+            {PoolOffset{TRY(reader.read_value<uint64_t>()) * chunk_size}, chunk_size});
+      if (record->type != FrameType::kLogEffects) continue;
+      TRY(reader.read_value<EffectsHeader>());
+      while (!reader.is_at_end()) {
+        const auto [offset, size] = TRY(reader.read_value<EffectHeader>());
+        TRY(reader.read_bytes(size));
+        regions.push_back({offset, size});
+      }
+    }
+    return {};
+  }();
+  return regions;
+}
+
 LogReceiver::LogReceiver(const ReplicaOptions& options, const ReplicaFile& file,
                          ContentChecksum& checksum, ReplicaEnvironment& environment,
-                         bool needs_copy)
+                         CopyMode copy_mode)
     : memory_(file.memory),
-      chunks_(file, options.chunk_size),
+      chunks_(file, checksum, options.chunk_size, copy_mode),
       checksum_(checksum),
       environment_(environment),
-      hash_count_(needs_copy ? 0 : chunks_.get_chunk_count()),
-      synchronized_bytes_(needs_copy ? 0 : memory_.get_size()) {}
+      hash_count_(copy_mode != CopyMode::kNone ? 0 : chunks_.get_chunk_count()),
+      synchronized_bytes_(copy_mode != CopyMode::kNone ? 0 : memory_.get_size()) {}
 
 Result<void> LogReceiver::apply_record(const Frame& record) {
   FrameReader reader(record.body);

@@ -9,10 +9,13 @@
 
 namespace poolfs {
 
+// The regions to which the complete records of `bytes` store. Ignores a malformed record.
+std::vector<Region> list_record_regions(std::span<const std::byte> bytes, uint64_t chunk_size);
+
 class LogReceiver {
  public:
   LogReceiver(const ReplicaOptions& options, const ReplicaFile& file, ContentChecksum& checksum,
-              ReplicaEnvironment& environment, bool needs_copy);
+              ReplicaEnvironment& environment, CopyMode copy_mode);
 
   bool is_copy_complete() const { return synchronized_bytes_ == memory_.get_size(); }
   uint64_t get_synchronized_bytes() const { return synchronized_bytes_; }

@@ -17,12 +17,12 @@ LogSender::LogSender(const ReplicaOptions& options, const ReplicaFile& file,
                      const LogBegin& begin, uint64_t target_process_id)
     : options_(options),
       memory_(file.memory),
-      chunks_(file, options.chunk_size),
+      chunks_(file, checksum, options.chunk_size, begin.copy_mode),
       checksum_(checksum),
       stream_(std::move(stream)),
       begin_(begin),
       target_process_id_(target_process_id),
-      required_hash_count_(begin.needs_copy != 0 ? chunks_.get_chunk_count() : 0) {
+      required_hash_count_(begin.copy_mode != CopyMode::kNone ? chunks_.get_chunk_count() : 0) {
   append_record(FrameType::kLogBegin, get_bytes(begin));
 }
 
@@ -64,7 +64,7 @@ void LogSender::append_heartbeat() {
 
 void LogSender::append_ticket(const Ticket& ticket, uint32_t term) {
   // The copy has given the target the damaged bytes, which it must not take for intact.
-  if (begin_.needs_copy != 0 && !has_appended_ticket()) {
+  if (begin_.copy_mode != CopyMode::kNone && !has_appended_ticket()) {
     for (const auto& [page_index, mark_id] : checksum_.get_marks()) {
       append_record(FrameType::kLogPage,
                     get_bytes(PageRecord{page_index, checksum_.get_page_sum(page_index)}));
@@ -106,6 +106,8 @@ Result<std::optional<uint64_t>> LogSender::handle_page_reply(const Frame& frame)
 // The target may have the only intact copy of a page that is damaged here.
 bool LogSender::append_chunk(const std::function<bool(uint64_t mark_id)>& is_mark_final) {
   const uint64_t chunk_index = requested_chunks_.front();
+  // The next acknowledgement, at the latest that of a heartbeat, causes another call.
+  if (!chunks_.prefetch_chunk(chunk_index)) return false;
   PageIndexes pages;
   checksum_.append_pages(chunks_.get_region(chunk_index), pages);
   const auto awaits_repair = [&](uint64_t page_index) {
@@ -141,7 +143,7 @@ bool LogSender::continue_copy(const std::function<bool(uint64_t mark_id)>& is_ma
 
 Region LogSender::get_next_hashed_region() const {
   const uint64_t count = std::min(kHashesPerRecord, required_hash_count_ - appended_.hash_count);
-  if (count == 0) return {};
+  if (count == 0 || chunks_.is_hashed_by_sums(appended_.hash_count)) return {};
   return {chunks_.get_region(appended_.hash_count).offset,
           (count - 1) * options_.chunk_size +
               chunks_.get_region(appended_.hash_count + count - 1).size};
@@ -161,6 +163,7 @@ Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
       return make_error(EPROTO, "chunk {} was requested before its hash was sent", chunk_index);
     }
     requested_chunks_.push_back(chunk_index);
+    chunks_.prefetch_chunk(chunk_index);
   }
   while (!unacknowledged_.empty() && unacknowledged_.front().size <= applied_size) {
     acknowledged_ = unacknowledged_.front();

@@ -36,6 +36,12 @@ struct ArbiterReply {
   uint64_t winner_id = 0;  // 0 unless the request claimed a ticket of this run.
 };
 
+enum class CopyMode : uint32_t {
+  kNone,  // After a handover, when both files are equal.
+  kByContent,
+  kByPageSums,  // Only between two durable replicas.
+};
+
 // The first record of a log.
 struct LogBegin {
   uint64_t log_id = 0;
@@ -44,7 +50,7 @@ struct LogBegin {
   uint64_t primary_replica_id = 0;
   MemberIdentity identity;
   uint32_t term = 0;
-  uint32_t needs_copy = 0;  // 0 only after a handover, when both files are equal.
+  CopyMode copy_mode = CopyMode::kNone;
 };
 
 // A kLogEffects record has this header, and then any number of {EffectHeader, bytes}.

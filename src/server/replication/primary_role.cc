@@ -88,13 +88,15 @@ std::unique_ptr<LogSender> Replica::open_log(const std::string& address,
                                              bool needs_copy) {
   const uint64_t target_id = target.record.replica_id;
   const bool has_own_id = target_id != 0 && target_id != record_.replica_id;
+  const CopyMode copy_mode =
+      file_.log != nullptr && target.is_durable != 0 ? CopyMode::kByPageSums : CopyMode::kByContent;
   const LogBegin begin{.log_id = log_id,
                        .target_state_id = target.state_id,
                        .target_replica_id = has_own_id ? target_id : environment_.generate_id(),
                        .primary_replica_id = record_.replica_id,
                        .identity = file_.identity,
                        .term = record_.term,
-                       .needs_copy = needs_copy};
+                       .copy_mode = needs_copy ? copy_mode : CopyMode::kNone};
   return std::make_unique<LogSender>(
       options_, file_, checksum_, environment_.open_log(address, log_id), begin, target.process_id);
 }

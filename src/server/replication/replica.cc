@@ -26,7 +26,7 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
                 file_.list_shared_regions(file_.checksummed_region),
                 record_.state != FileState::kUnreplicated,
                 std::min(ContentChecksum::kDefaultPageSize, options_.chunk_size),
-                file_.checksum_storage) {
+                file_.checksum_storage, file_.log, file_.loader) {
   is_retired_ = is_replica_retired(file_.memory);
   checksum_.set_mirrored_region(file_.superblock_region);
 }
@@ -74,6 +74,7 @@ ReplicaStatus Replica::get_status() const {
                         .active_level = load_active_level(),
                         .table_version = assignment_.table_version,
                         .is_leaving = assignment_.is_leaving}};
+  status.is_durable = file_.log != nullptr;
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
@@ -93,8 +94,13 @@ ReplicaStatus Replica::get_status() const {
 
 void Replica::store_record(const ReplicaRecord& record) {
   record_ = record;
-  store_replica_record(file_.memory, record);
-  checksum_.store_expected_sum();
+  {
+    const LoggedChange change(file_.log, Region{kReplicaRecordOffset, sizeof(record)});
+    (is_retired_ ? record_retirement : store_replica_record)(file_.memory, record);
+    checksum_.store_expected_sum();
+  }
+  // Rule 25. After a failure, the driver sends nothing more.
+  if (file_.log != nullptr) std::ignore = file_.log->flush_changes();
 }
 
 Result<void> Replica::ensure_file_marked() {
@@ -116,10 +122,10 @@ void Replica::set_role(ReplicaRole role, std::string_view cause) {
   if (role == ReplicaRole::kUnassigned || role == ReplicaRole::kJoining) tickets_.clear_tickets();
 }
 
-void Replica::discard_file() {
+void Replica::abandon_file(std::string_view cause) {
   if (!has_file()) return;
   record_ = {.state = FileState::kDamaged};
-  set_role(ReplicaRole::kUnassigned, "its file was overwritten");
+  set_role(ReplicaRole::kUnassigned, cause);
 }
 
 void Replica::become_sole(std::string_view cause, uint32_t min_term) {

@@ -71,8 +71,9 @@ class Replica {
   bool continue_join();
   // The bytes that continue_join() hashes next.
   Region get_next_join_region() const;
-  // The file has been overwritten. Gives up the role for good (rule 15).
-  void discard_file();
+  // Gives up the role for good (rule 15).
+  void abandon_file(std::string_view cause);
+  void discard_file() { abandon_file("its file was overwritten"); }
 
   // Thread-safe, so that a host's read waits for no log record.
   Result<ByteBuffer> answer_backup_query(const Frame& request) const;

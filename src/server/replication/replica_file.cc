@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include "common/bits.h"
+#include "pool/durable/page_loader.h"
 
 namespace poolfs {
 
@@ -36,7 +37,32 @@ std::vector<Region> ReplicaFile::list_shared_regions(Region region) const {
   return regions;
 }
 
+// A chunk with a marked page thus differs, unless the other replica has the same damage.
+bool ChunkedFile::is_hashed_by_sums(uint64_t chunk_index) const {
+  const Region region = get_region(chunk_index);
+  if (mode_ != CopyMode::kByPageSums || file_.loader == nullptr || !file_.loader->is_paged(region))
+    return false;
+  PageIndexes pages;
+  checksum_.append_pages(region, pages);
+  const auto mark = checksum_.get_marks().lower_bound(pages.front());
+  return mark == checksum_.get_marks().end() || mark->first > pages.back();
+}
+
+bool ChunkedFile::prefetch_chunk(uint64_t chunk_index) const {
+  if (file_.loader == nullptr || file_.loader->is_resident(get_region(chunk_index))) return true;
+  file_.loader->start_loading({get_region(chunk_index)});
+  return false;
+}
+
 ChunkHash ChunkedFile::compute_hash(uint64_t chunk_index) const {
+  if (is_hashed_by_sums(chunk_index)) {
+    PageIndexes sums;
+    checksum_.append_pages(get_region(chunk_index), sums);
+    for (uint64_t& value : sums) value = checksum_.get_page_sum(value);
+    const XXH128_hash_t hash = XXH3_128bits(sums.data(), std::span(sums).size_bytes());
+    return {hash.low64, hash.high64};
+  }
+  if (file_.loader != nullptr) file_.loader->load_regions({{get_region(chunk_index)}});
   ChunkHash hash;
   for (const Region& region : file_.list_shared_regions(get_region(chunk_index))) {
     const XXH128_hash_t region_hash = XXH3_128bits_withSeed(file_.memory.get_bytes(region).data(),

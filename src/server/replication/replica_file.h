@@ -25,6 +25,9 @@ struct ReplicaFile {
   // From the sums file, if there is one.
   std::span<uint64_t> checksum_storage{};
   bool is_restored = false;
+  // Null unless the replica is durable.
+  ChangeLog* log = nullptr;
+  PageLoader* loader = nullptr;
   std::function<uint32_t()> load_active_level{};  // Empty unless the file has the level word.
 
   bool is_verified_by_hosts(Region region) const;
@@ -34,8 +37,10 @@ struct ReplicaFile {
 
 class ChunkedFile {
  public:
-  ChunkedFile(const ReplicaFile& file, uint64_t chunk_size)
-      : file_(file), chunk_size_(chunk_size) {}
+  // With CopyMode::kByPageSums, the hash of a paged chunk is that of its expected sums.
+  ChunkedFile(const ReplicaFile& file, const ContentChecksum& checksum, uint64_t chunk_size,
+              CopyMode mode)
+      : file_(file), checksum_(checksum), chunk_size_(chunk_size), mode_(mode) {}
 
   uint64_t get_chunk_count() const;
   // The last chunk may be shorter.
@@ -44,12 +49,18 @@ class ChunkedFile {
     return file_.memory.get_bytes(get_region(chunk_index));
   }
   ChunkHash compute_hash(uint64_t chunk_index) const;
+  // True if compute_hash() does not read the chunk.
+  bool is_hashed_by_sums(uint64_t chunk_index) const;
+  // Returns true if get_chunk() needs no disk. Otherwise starts to read the chunk.
+  bool prefetch_chunk(uint64_t chunk_index) const;
   // `bytes` has the size of the chunk.
   void write_chunk(uint64_t chunk_index, std::span<const std::byte> bytes) const;
 
  private:
   const ReplicaFile& file_;
+  const ContentChecksum& checksum_;
   const uint64_t chunk_size_;
+  const CopyMode mode_;
 };
 
 }  // namespace poolfs

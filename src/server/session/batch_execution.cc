@@ -11,14 +11,15 @@ namespace poolfs {
 using Kind = PoolOperation::Kind;
 
 Result<void> BatchExecution::decode_request(const PoolMemory& memory, const Frame& request,
-                                            ByteBuffer& result) {
+                                            ByteBuffer& result, const PageLoader* loader) {
   TRY(decode_batch(request, memory.get_size(), operations_));
   const size_t bulk_input_size = get_bulk_size(operations_, Kind::kWrite);
   TRY(check_trailing_size(request, bulk_input_size));
   memory_ = &memory;
+  loader_ = loader;
   result_writer_.emplace(begin_batch_result(operations_, result, dependent_outputs_));
   next_index_ = 0;
-  buffers_output_ = false;
+  buffers_output_ = has_buffered_input_ = false;
   bulk_reads_.clear();
   buffered_input_ = request.trailing_bytes;
   result_ = &result;
@@ -39,6 +40,7 @@ void BatchExecution::begin_batch() {
 }
 
 Result<bool> BatchExecution::buffer_bulk_data(ByteStream& stream) {
+  if (has_buffered_input_) return true;
   if (bulk_data_.empty()) {
     resize_buffer(bulk_data_, get_bulk_size(operations_, Kind::kWrite));
     written_size_ = buffered_input_.size();
@@ -50,6 +52,7 @@ Result<bool> BatchExecution::buffer_bulk_data(ByteStream& stream) {
     written_size_ += size;
   }
   written_size_ = 0;
+  has_buffered_input_ = true;
   const std::byte* input = bulk_data_.data();
   for (PoolOperation& operation : operations_) {
     buffers_output_ |= operation.can_write();
@@ -64,9 +67,7 @@ Result<bool> BatchExecution::execute_operations(ByteStream& stream, ByteBuffer& 
     PoolOperation& operation = operations_[next_index_];
     if (is_separator(operation)) begin_batch();
     if (operation.is_dependent()) {
-      executor_->push_back(resolve_dependency(std::span(operations_).subspan(batch_start_index_),
-                                              next_index_ - batch_start_index_,
-                                              memory_->get_size()));
+      execute_dependent_operation(operation);
     } else if (!is_bulk(operation) || operation.input != nullptr) {
       executor_->execute_operation(operation);
     } else if (operation.kind == Kind::kRead) {
@@ -77,6 +78,16 @@ Result<bool> BatchExecution::execute_operations(ByteStream& stream, ByteBuffer& 
   }
   for (const auto& [index, length] : bulk_reads_) operations_[index].length = length;
   return true;
+}
+
+void BatchExecution::execute_dependent_operation(PoolOperation& operation) {
+  PoolOperation access = resolve_dependency(std::span(operations_).subspan(batch_start_index_),
+                                            next_index_ - batch_start_index_, memory_->get_size());
+  if (loader_ != nullptr && !loader_->is_resident({access.offset, access.length})) {
+    access.length = 0;
+    operation.set_resolved_range({});
+  }
+  executor_->execute_operation(access);
 }
 
 Result<bool> BatchExecution::receive_bulk_data(const PoolOperation& write, ByteStream& stream) {

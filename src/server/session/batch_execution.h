@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "pool/durable/page_loader.h"
 #include "pool/mapped/batch_executor.h"
 #include "pool/protocol/replica_protocol.h"
 #include "server/session/byte_stream.h"
@@ -19,8 +20,10 @@ namespace poolfs {
 //    loads that validate it (R3) depend on that, so sendfile() and MSG_ZEROCOPY would be wrong.
 class BatchExecution {
  public:
-  // `memory`, `request` and `result` must stay valid until finish_result().
-  Result<void> decode_request(const PoolMemory& memory, const Frame& request, ByteBuffer& result);
+  // `memory`, `request` and `result` must stay valid until finish_result(). With a `loader`, a
+  // dependent operation is skipped unless its pages are resident.
+  Result<void> decode_request(const PoolMemory& memory, const Frame& request, ByteBuffer& result,
+                              const PageLoader* loader = nullptr);
   // Optional. Receives all bulk data, so that execute_operations() neither waits nor fails in a
   // batch that can write. Returns false if it must be called again when more bytes have arrived.
   Result<bool> buffer_bulk_data(ByteStream& stream);
@@ -40,10 +43,12 @@ class BatchExecution {
  private:
   // Starts the independent batch at `next_index_`.
   void begin_batch();
+  void execute_dependent_operation(PoolOperation& operation);
   Result<bool> receive_bulk_data(const PoolOperation& write, ByteStream& stream);
   Result<void> send_bulk_data(PoolOperation& read, ByteStream& stream, ByteBuffer& unsent_bytes);
 
   const PoolMemory* memory_ = nullptr;
+  const PageLoader* loader_ = nullptr;
   std::vector<PoolOperation> operations_;
   ByteBuffer dependent_outputs_;
   ByteBuffer* result_ = nullptr;
@@ -55,6 +60,7 @@ class BatchExecution {
   std::span<const std::byte> buffered_input_;  // Bulk data that was received with the frame.
   size_t written_size_ = 0;                    // Of the bulk write at `next_index_`.
   ByteBuffer bulk_data_;                       // Of buffer_bulk_data().
+  bool has_buffered_input_ = false;
   bool buffers_output_ = false;
   // The index and the length of each bulk read that has run.
   std::vector<std::pair<size_t, uint32_t>> bulk_reads_;

@@ -3,10 +3,12 @@
 namespace poolfs {
 
 ControlSession::ControlSession(ServerProcess& process, ReplicaDriver* replica,
-                               uint64_t connection_id, const Waker& waker)
+                               uint64_t connection_id, const Waker& waker, const DiskContext& disk)
     : process_(process),
       replica_(replica),
+      disk_gate_(disk.log != nullptr ? std::make_unique<DiskGate>(disk, waker) : nullptr),
       add_due_answer_([this, waker] {
+        if (disk_gate_) due_answer_position_ = disk_gate_->get_log().get_appended_position();
         ++due_answer_count_;
         waker();
       }),
@@ -29,7 +31,7 @@ ControlSession::~ControlSession() {
 Result<void> ControlSession::receive_frames(ByteStream& stream, ByteBuffer& output) {
   std::span<const std::byte>& bytes =
       input_.add_received_bytes(TRY(stream.receive_bytes(input_.get_free_space())));
-  while (log_id_ == 0) {
+  while (log_id_ == 0 && !has_deferred_records()) {
     std::span<const std::byte> remainder = bytes;
     const std::optional<Frame> frame = TRY(take_frame(remainder));
     if (!frame) return {};
@@ -37,14 +39,46 @@ Result<void> ControlSession::receive_frames(ByteStream& stream, ByteBuffer& outp
     append_to_buffer(output, TRY(handle_request(*frame)));
     bytes = remainder;
   }
+  if (disk_gate_) return receive_durable_log(bytes, output);
   append_to_buffer(output, TRY(replica_->receive_log(log_id_, bytes)));
   return {};
 }
 
+// Records continue to arrive while earlier ones wait for their pages or for their flush.
+Result<void> ControlSession::receive_durable_log(std::span<const std::byte>& bytes,
+                                                 ByteBuffer& output) {
+  for (bool has_more_bytes = !bytes.empty(); has_more_bytes;) {
+    if (!has_deferred_records()) deferred_size_ = bytes.size();
+    std::span<const std::byte> records = bytes.first(deferred_size_);
+    const auto list_regions = [&] {
+      return list_record_regions(records, replica_->get_chunk_size());
+    };
+    if (!TRY(disk_gate_->prepare_access(true, list_regions))) break;
+    has_more_bytes = bytes.size() > deferred_size_;
+    ByteBuffer acknowledgement = TRY(replica_->receive_log(log_id_, records));
+    bytes = bytes.subspan(std::exchange(deferred_size_, 0) - records.size());
+    held_output_.emplace_back(disk_gate_->get_log().get_appended_position(),
+                              std::move(acknowledgement));
+  }
+  release_held_output(output);
+  return disk_gate_->get_log().get_failure();
+}
+
+void ControlSession::release_held_output(ByteBuffer& output) {
+  while (!held_output_.empty() && disk_gate_->is_durable(held_output_.front().first) == true) {
+    append_to_buffer(output, held_output_.front().second);
+    held_output_.pop_front();
+  }
+}
+
 void ControlSession::append_due_answers(ByteBuffer& output) {
   for (uint64_t count = due_answer_count_.exchange(0); count != 0; --count) {
-    append_to_buffer(output, make_frame(FrameType::kBackupAnswer, BackupAnswer::kApplied));
+    append_to_buffer(
+        disk_gate_ ? held_output_.emplace_back(due_answer_position_.load(), ByteBuffer()).second
+                   : output,
+        make_frame(FrameType::kBackupAnswer, BackupAnswer::kApplied));
   }
+  release_held_output(output);
   const std::scoped_lock lock(announcement_mutex_);
   for (const std::string& address : std::exchange(due_addresses_, {})) {
     ByteBuffer frame;
@@ -69,8 +103,9 @@ Result<ByteBuffer> ControlSession::handle_request(const Frame& request) {
     return replica_->handle_request(request);
   }
   TRY(expect_frame_type(request, FrameType::kStatusRequest));
-  return encode_status(
-      {{.process_id = process_.arbiter.get_run_id(), .role = ReplicaRole::kUnreplicated}});
+  return encode_status({{.process_id = process_.arbiter.get_run_id(),
+                         .role = ReplicaRole::kUnreplicated,
+                         .is_durable = disk_gate_ != nullptr}});
 }
 
 }  // namespace poolfs

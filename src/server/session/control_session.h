@@ -26,21 +26,31 @@ class ControlSession {
  public:
   // `replica` is null in a server without a peer.
   ControlSession(ServerProcess& process, ReplicaDriver* replica, uint64_t connection_id,
-                 const Waker& waker);
+                 const Waker& waker, const DiskContext& disk = {});
   ControlSession(const ControlSession&) = delete;
   ControlSession& operator=(const ControlSession&) = delete;
   ~ControlSession();
 
   // Appends the replies to `output`. After an error, close the connection.
   Result<void> receive_frames(ByteStream& stream, ByteBuffer& output);
-  // Appends each BackupAnswer::kApplied and each kAnnouncement for which the waker has run.
+  // Appends each BackupAnswer::kApplied and each kAnnouncement for which the waker has run, and the
+  // acknowledgements that have become durable.
   void append_due_answers(ByteBuffer& output);
+  // If true, call receive_frames() after each run of the waker, even if no bytes have arrived.
+  bool has_deferred_records() const { return deferred_size_ != 0; }
 
  private:
   Result<ByteBuffer> handle_request(const Frame& request);
+  Result<void> receive_durable_log(std::span<const std::byte>& bytes, ByteBuffer& output);
+  void release_held_output(ByteBuffer& output);
 
   ServerProcess& process_;
   ReplicaDriver* const replica_;
+  const std::unique_ptr<DiskGate> disk_gate_;  // Null unless the server is durable.
+  // Each waits until its log position is durable (rule 25 of docs/replication.md).
+  std::deque<std::pair<uint64_t, ByteBuffer>> held_output_;
+  size_t deferred_size_ = 0;  // Of the received records that wait for the disk.
+  std::atomic<uint64_t> due_answer_position_ = 0;
   std::atomic<uint64_t> due_answer_count_ = 0;
   const Waker add_due_answer_;
   std::mutex announcement_mutex_;

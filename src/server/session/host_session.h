@@ -27,6 +27,7 @@ struct ServerContext {
   SessionRegistry registry{};
   std::shared_ptr<ServerProcess> process = std::make_shared<ServerProcess>();
   ServerStatistics& statistics = process->statistics;
+  DiskContext disk{};
   // Null unless the pool is replicated. It then has the dirty flag and the history.
   std::unique_ptr<ReplicaDriver> replica{};
 };
@@ -50,9 +51,10 @@ class HostSession {
   // error, close the connection.
   Result<void> transfer_bytes(ByteStream& stream);
   // If true, the next transfer only sends. That bounds the memory of a peer that does not read.
-  bool has_output() const { return !execution_ && required_sequence_ == 0 && !output_.empty(); }
+  bool has_output() const { return !execution_ && !is_reply_held() && !output_.empty(); }
 
  private:
+  bool is_reply_held() const { return required_sequence_ != 0 || required_log_position_ != 0; }
   Result<void> receive_frame(ByteStream& stream);
   Result<void> handle_client_hello(const Frame& frame);
   Result<ServerHello> admit_host(const TokenKey& key, const ClientHello& client_hello);
@@ -61,6 +63,11 @@ class HostSession {
   Result<void> continue_batch(ByteStream& stream);
   Result<bool> execute_batch(ByteStream& stream);
   Result<bool> execute_replicated_batch(ByteStream& stream);
+  Result<bool> execute_durable_batch(ByteStream& stream);
+  // Returns true once the batch can run without a wait for the network or the disk.
+  Result<bool> prepare_batch(ByteStream& stream);
+  // Holds the reply of a durable server as far as needed. Returns the position for the result.
+  uint64_t hold_result(uint64_t history_position);
   Result<void> poll_held_reply();
   Result<void> handle_revoke(const Frame& frame);
   Result<void> send_output(ByteStream& stream);
@@ -84,6 +91,9 @@ class HostSession {
   bool accepts_busy_results_ = false;
   BackupRoute route_;
   uint64_t required_sequence_ = 0;  // Not 0 while the output is held.
+  // Of a host's connection to a durable server.
+  std::unique_ptr<DiskGate> disk_gate_;
+  uint64_t required_log_position_ = 0;  // Not 0 while the output is held.
 };
 
 }  // namespace poolfs

@@ -107,7 +107,9 @@ Result<void> ReplicaService::restart_server() {
       std::max<uint64_t>(options_.copy_window_size / configuration.options.chunk_size, 1);
   configuration.options.min_busy_batches_per_tick = divide_up(
       options_.busy_batch_rate, std::chrono::seconds(options_.server.primary_count) / kTickPeriod);
-  server_ = TRY(MemoryServer::start_replica(stored.pool, options_.server, key_, configuration));
+  ServerOptions server_options = options_.server;
+  if (stored.pool) server_options.paged_regions = TRY(list_paged_regions(*stored.pool));
+  server_ = TRY(MemoryServer::start_replica(stored.pool, server_options, key_, configuration));
   server_->get_replica()->set_arbiters(options_.arbiter_addresses);
   apply_assignment();
   return {};

@@ -7,6 +7,7 @@
 #include "admin/pool_member.h"
 #include "format/level_word.h"
 #include "pool/integrity/dirty_flag.h"
+#include "pool/mapped/backing_store.h"
 #include "pool/partitioned/member_connection.h"
 #include "pool/protocol/handshake.h"
 
@@ -21,13 +22,14 @@ Result<PoolOffset> get_trailer_offset(const Superblock& superblock) {
                                      : TRY(superblock.compute_layout()).get_end();
 }
 
+Region make_region(PoolOffset start, PoolOffset end) {
+  return {start, to_integer(end) - to_integer(start)};
+}
+
 // The records, the block checksums and the data blocks. See format/checksums.h.
 Result<std::vector<Region>> list_host_verified_regions(const Superblock& superblock) {
   const Layout layout = TRY(superblock.compute_layout());
   if (!layout.has_checksums()) return std::vector<Region>();
-  const auto make_region = [](PoolOffset start, PoolOffset end) {
-    return Region{start, to_integer(end) - to_integer(start)};
-  };
   if (layout.is_partitioned()) {
     const auto locate = std::bind_front(get_member_offset, std::cref(layout));
     return std::vector{make_region(locate(layout.get_unit(Heap::kRecord, 0)),
@@ -107,6 +109,19 @@ MemberIdentity make_member_identity(const Superblock& superblock, uint64_t file_
           .member_index = superblock.label.member_index,
           .member_count = std::max<uint16_t>(superblock.label.geometry.member_count, 1),
           .is_partitioned = superblock.label.geometry.is_partitioned()};
+}
+
+Result<std::optional<std::vector<Region>>> list_paged_regions(MappedPool& pool) {
+  const Result<Layout> layout = decode_superblock(pool, copy_superblock(pool));
+  if (!layout || !TRY(is_on_disk(pool.get_file().get()))) return std::nullopt;
+  const auto locate = std::bind_front(get_member_offset, std::cref(*layout));
+  const Region data = layout->get_data_heap();
+  const PoolOffset data_end = layout->is_partitioned()
+                                  ? PoolOffset{layout->get_partition_map().member_size}
+                                  : data.offset + data.size;
+  return std::vector{
+      make_region(PoolOffset{kSuperblockSize}, locate(layout->get_unit(Heap::kRecord, 0))),
+      make_region(locate(data.offset), data_end)};
 }
 
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {

@@ -15,7 +15,11 @@ struct StoredReplica {
 
 MemberIdentity make_member_identity(const Superblock& superblock, uint64_t file_size);
 
-// Changes nothing. A file that has no bytes, or starts with zeros, counts as absent.
+// For ServerOptions. Empty unless the file is on a disk, and has a valid superblock.
+Result<std::optional<std::vector<Region>>> list_paged_regions(MappedPool& pool);
+
+// Only replays the log of a durable server. A file that has no bytes, or starts with zeros, counts
+// as absent.
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path);
 
 // Replaces an absent or damaged file by an incomplete replica of the member that has `superblock`

@@ -39,7 +39,8 @@ Cluster::~Cluster() {
 }
 
 ServerMachine& Cluster::add_machine(const std::string& address, const std::string& peer_address) {
-  MachineOptions options{options_.replica, arbiter_addresses_, options_.layout.get_file_size()};
+  MachineOptions options{options_.replica, arbiter_addresses_, options_.layout.get_file_size(),
+                         options_.is_durable};
   options.replica.own_address = address;
   options.replica.peer_address = peer_address;
   options.replica.prefers_primary_role = options_.has_preferred_primary && address != "server1";

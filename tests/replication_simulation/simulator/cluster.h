@@ -11,6 +11,7 @@ struct ClusterOptions {
   ReplicaOptions replica{
       .own_address = "", .peer_address = "", .chunk_size = 512, .max_sent_chunk_count = 2};
   bool has_preferred_primary = false;
+  bool is_durable = false;
   size_t arbiter_count = 1;
   std::vector<HostOptions> hosts{{40ms, false}, {40ms, true}, {60ms, true, true}};
 };

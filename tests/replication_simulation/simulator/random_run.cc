@@ -25,6 +25,7 @@ ClusterOptions choose_options(uint64_t seed) {
     host = {random.choose_value<Duration>({10ms, 40ms, 150ms}), !random.is_one_in(3)};
   }
   options.hosts.back().is_read_only = random.is_one_in(2);
+  options.is_durable = seed >= kFirstDurableSeed;
   return options;
 }
 
@@ -32,7 +33,8 @@ ClusterOptions choose_options(uint64_t seed) {
 class RandomRun {
  public:
   RandomRun(uint64_t seed, TraceWriter write_trace)
-      : cluster_(seed, choose_options(seed), std::move(write_trace)) {
+      : cluster_(seed, choose_options(seed), std::move(write_trace)),
+        is_durable_(seed >= kFirstDurableSeed) {
     for (auto& [address, machine] : cluster_.get_machines()) machines_.push_back(&machine);
   }
 
@@ -41,6 +43,8 @@ class RandomRun {
       ServerMachine* replaced_machine = TRY(begin_round());
       TRY(random_.is_one_in(2) ? run_single_fault() : run_overlapping_faults(false));
       if (replaced_machine != nullptr) TRY(remove_machine(*replaced_machine));
+      if (is_durable_) TRY(run_power_losses());
+      if (is_durable_) TRY(run_loss_of_primary_disk());
     }
     if (random_.is_one_in(2)) {
       TRY(check_final_failover(cluster_));
@@ -132,6 +136,34 @@ class RandomRun {
     return cluster_.wait_for_service(kMaxFailoverTime);
   }
 
+  // Also while the member resumes, and while one replica has the only copy. No operator helps.
+  Result<void> run_power_losses() {
+    TRY(check_recovery(cluster_));
+    for (uint64_t count = 1 + random_.generate_below(4); count != 0; --count) {
+      if (random_.is_one_in(2)) random_.choose_element(machines_)->stop_process();
+      TRY(run_random_interval());
+      network_.count_event("all machines lose power");
+      for (ServerMachine* machine : machines_) machine->stop_process();
+      for (ServerMachine* machine : machines_) machine->start_process();
+      TRY(run_random_interval());
+    }
+    return cluster_.wait_for_service(6s);
+  }
+
+  // The backup's own log must have every confirmed change.
+  Result<void> run_loss_of_primary_disk() {
+    TRY(check_recovery(cluster_));
+    TRY(cluster_.run_for(network_.choose_duration(200ms)));
+    const std::optional<RedundantPair> pair = cluster_.find_redundant_pair();
+    if (!pair) return {};
+    network_.count_event("a power loss destroys the primary's disk");
+    for (ServerMachine* machine : machines_) machine->stop_process();
+    pair->primary->replace_file({});
+    for (ServerMachine* machine : machines_) machine->start_process();
+    promote_replica(true);
+    return cluster_.wait_for_service(6s);
+  }
+
   // No server can detect that both files were restored from one time, and no promotion that the
   // only copy was. So at most one file returns old, and no promotion follows.
   Result<void> run_overlapping_faults(bool may_lose_files) {
@@ -166,6 +198,7 @@ class RandomRun {
   }
 
   Cluster cluster_;
+  const bool is_durable_;
   Network& network_ = cluster_.get_network();
   Random& random_ = network_.get_random();
   std::vector<ServerMachine*> machines_;  // Except the removed ones.

@@ -1,6 +1,7 @@
 #include "replication_simulation/simulator/server_machine.h"
 
 #include "pool/partitioned/member_connection.h"
+#include "replication_simulation/simulator/durable_storage.h"
 #include "replication_simulation/simulator/simulated_driver.h"
 #include "server/session/host_session.h"
 
@@ -90,21 +91,35 @@ void ServerMachine::start_server(std::shared_ptr<ServerProcess> shared_state) {
     configuration.file.checksum_address = kChecksumAddress;
     configuration.file.checksummed_region = {
         kChecksumAddress, options_.file_size - to_integer(kChecksumAddress) - sizeof(Word)};
+    if (options_.is_durable) network_.record_check(start_storage(configuration));
   }
   if (!file_.empty() || is_file_damaged_) {
     configuration.file.identity = {.pool_id = 1, .file_size = options_.file_size};
   }
   process_->context.replica =
       std::make_unique<SimulatedDriver>(configuration, network_, machines_, node_, step_count_);
+  if (storage_ && get_status()->checksum_state == ChecksumState::kDamaged)
+    network_.record_check(make_error(EIO, "{} has recovered a torn file", node_.name));
   process_->get_driver().set_arbiters(options_.arbiter_addresses);
   process_->get_driver().set_assignment(assignment_);
   network_.start_timer(node_, process_, network_.choose_duration(1ms), [this] { handle_tick(); });
+}
+
+Result<void> ServerMachine::start_storage(ReplicaConfiguration& configuration) {
+  if (!storage_) storage_ = std::make_unique<DurableStorage>(network_, node_, sums_file_.size());
+  if (!std::exchange(is_image_current_, true)) storage_->replace_image(file_);
+  configuration.disk.log = TRY(storage_->start_log(get_memory()));
+  configuration.file.log = configuration.disk.log;
+  configuration.file.checksum_storage = storage_->get_page_sums();
+  process_->context.disk = configuration.disk;
+  return {};
 }
 
 // Destroying a session has effects that a killed process must not have.
 void ServerMachine::stop_process() {
   if (process_ && has_replica()) process_->get_driver().disable_output();
   process_.reset();
+  if (storage_) storage_->stop_log();
 }
 
 void ServerMachine::close_received_logs() {
@@ -180,11 +195,13 @@ void ServerMachine::format_file() {
 void ServerMachine::replace_file(FileContent content, bool is_damaged) {
   file_ = std::move(content);
   is_file_damaged_ = is_damaged;
+  is_image_current_ = false;
 }
 
 void ServerMachine::overwrite_file() {
   if (file_.empty() || !process_ || node_.is_paused) return;
-  std::ranges::fill(file_, Word{});
+  // The memory of a durable process is private, and its log notices the overwritten image.
+  if (!storage_) std::ranges::fill(file_, Word{});
   is_file_damaged_ = true;
   process_->get_driver().run_step(&Replica::discard_file);
 }
@@ -201,7 +218,7 @@ Result<ScrubReply> ServerMachine::scrub_file(ScrubMode mode) {
 }
 
 Result<FileContent> ServerMachine::copy_shared_content() const {
-  if (file_[kDirtyFlagIndex] != local_word_ || file_.back() != local_word_) {
+  if (!storage_ && (file_[kDirtyFlagIndex] != local_word_ || file_.back() != local_word_)) {
     return make_error(EIO, "the dirty flag or the trailer of {} was overwritten", node_.name);
   }
   FileContent content = file_;
@@ -229,7 +246,8 @@ void ServerMachine::add_connection(const Node& client, const std::shared_ptr<Soc
   connection->is_log = machines_.contains(client.name);
   const Waker waker = [socket = socket.get()] { socket->schedule_handler(); };
   if (control_id != 0) {
-    connection->control_session.emplace(*context.process, context.replica.get(), control_id, waker);
+    connection->control_session.emplace(*context.process, context.replica.get(), control_id, waker,
+                                        context.disk);
   } else {
     const auto close_later = [this, connection] {
       network_.start_timer(node_, connection->socket, network_.choose_duration(1ms),

@@ -10,11 +10,13 @@
 #include "server/replication/replica_environment.h"
 
 namespace poolfs {
+struct ReplicaConfiguration;
 struct ServerProcess;
-}
+}  // namespace poolfs
 
 namespace poolfs::replication_simulation {
 
+class DurableStorage;
 class ServerMachine;
 using ServerMachines = std::map<std::string, ServerMachine>;  // By address.
 using FileContent = std::vector<Word>;                        // Empty if absent or damaged.
@@ -25,6 +27,7 @@ struct MachineOptions {
   ReplicaOptions replica;  // Without a peer address, the machine is only an arbiter.
   std::vector<std::string> arbiter_addresses{};
   uint64_t file_size = 0;
+  bool is_durable = false;
 };
 
 class ServerMachine {
@@ -42,7 +45,7 @@ class ServerMachine {
   uint64_t get_step_count() const { return step_count_; }
 
   void start_process();
-  // Like SIGKILL.
+  // Like SIGKILL. A durable machine may also lose power.
   void stop_process();
   void close_received_logs();
 
@@ -82,6 +85,7 @@ class ServerMachine {
 
   PoolMemory get_memory() { return {std::as_writable_bytes(std::span(file_)), false}; }
   void start_server(std::shared_ptr<ServerProcess> shared_state);
+  Result<void> start_storage(ReplicaConfiguration& configuration);
   void handle_tick();
   void follow_assignment();
   void maintain_file();
@@ -95,6 +99,9 @@ class ServerMachine {
   Node node_;
   FileContent file_;
   std::vector<uint64_t> sums_file_;
+  // Null unless the replica is durable. `file_` is then the memory of its latest process.
+  std::unique_ptr<DurableStorage> storage_;
+  bool is_image_current_ = false;  // The file was not replaced since the previous start.
   bool is_file_damaged_ = false;
   bool is_overloaded_ = false;
   ReplicaAssignment assignment_{options_.replica.peer_address,

@@ -1,0 +1,27 @@
+// The file operations of the redo log. The simulator replaces them by a disk that loses power.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "common/os/file_descriptor.h"
+#include "common/result.h"
+
+namespace poolfs {
+
+// Thread-safe. A power loss may drop any sector that was written after the latest sync_file().
+class DiskFile {
+ public:
+  virtual ~DiskFile() = default;
+
+  // Fails with ENODATA if the file ends before `output` is full.
+  virtual Result<void> read_bytes(uint64_t offset, std::span<std::byte> output) = 0;
+  virtual Result<void> write_bytes(uint64_t offset, std::span<const std::byte> bytes) = 0;
+  virtual Result<void> sync_file() = 0;
+};
+
+// Offset 0 of the result is `base_offset` of `file`. Errors name `path`.
+std::unique_ptr<DiskFile> make_disk_file(FileDescriptor file, std::string path,
+                                         uint64_t base_offset = 0);
+
+}  // namespace poolfs

@@ -1,0 +1,97 @@
+// The files of a durable server. See docs/durability.md.
+//
+// The *log* has two header blocks, and then a ring of *groups*. A *position* is a byte offset in
+// the unbounded sequence of groups. A group starts at a block, and has a GroupHeader and any number
+// of {EntryHeader, bytes}. The *image* is the pool's file.
+//
+// While the image needs its log, its dirty flag has the log's ID as its tag, and both of its
+// generations are *stamps*: positions, in blocks.
+//
+// Invariants:
+// 1. A group is written only after the previous group is synchronized.
+// 2. The image receives only changes that are in a synchronized group.
+// 3. The image has every change before the stamp of its flag, and none from the stamp of its
+//    trailer on. A sequential copy keeps both properties. After a power loss, the first one holds
+//    for the header's tail, which is at most that stamp.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "pool/durable/disk_file.h"
+#include "pool/pool.h"
+
+namespace poolfs {
+
+// Also the alignment of direct I/O.
+inline constexpr uint64_t kLogBlockSize = 4096;
+inline constexpr uint64_t kLogHeaderCount = 2;
+// An entry's address is an offset in the image, or this plus an offset in the page sums.
+inline constexpr uint64_t kSumsAddress = uint64_t{1} << 62;
+
+struct alignas(kLogBlockSize) LogBlock {
+  std::array<std::byte, kLogBlockSize> bytes;
+};
+using LogBlocks = std::vector<LogBlock>;
+
+struct LogHeader {
+  uint64_t checksum = 0;
+  uint64_t version = 1;
+  uint64_t log_id = 0;
+  uint64_t seed = 0;      // Of the checksums of groups. It is random, so file data imitates none.
+  uint64_t capacity = 0;  // Of the ring, in bytes.
+  uint64_t tail = 0;      // The position at which a replay begins.
+};
+static_assert(sizeof(LogHeader) == 48 && offsetof(LogHeader, tail) == 40);
+
+struct GroupHeader {
+  uint64_t checksum = 0;
+  uint64_t position = 0;
+  uint64_t size = 0;  // With this header, and without the padding.
+};
+static_assert(sizeof(GroupHeader) == 24 && offsetof(GroupHeader, size) == 16);
+
+struct EntryHeader {
+  uint64_t address = 0;
+  uint64_t size = 0;
+};
+static_assert(sizeof(EntryHeader) == 16);
+
+// `group` has the size in its header.
+uint64_t compute_group_checksum(std::span<const std::byte> group, uint64_t seed);
+
+class DurableFiles {
+ public:
+  // `sums` is null unless the image is a replica.
+  static Result<DurableFiles> attach_files(std::unique_ptr<DiskFile> image,
+                                           std::unique_ptr<DiskFile> log,
+                                           std::unique_ptr<DiskFile> sums);
+
+  DiskFile& get_log() const { return *log_; }
+  // Returns the valid header of `log_id` with the latest tail, or fails with EUCLEAN.
+  Result<LogHeader> read_header(uint64_t log_id) const;
+  // Does not synchronize the log.
+  Result<void> write_header(LogHeader header, uint64_t header_index) const;
+
+  Result<Word> read_flag() const;
+  Result<void> write_flag(uint64_t position, uint64_t log_id) const;
+  // Returns 0 for an image without a trailer. Fails with EUCLEAN if the trailer is missing.
+  Result<uint64_t> read_trailer_position() const;
+  Result<void> write_trailer(uint64_t position) const;
+
+  // Omits the flag and the trailer.
+  Result<void> write_content(uint64_t address, std::span<const std::byte> bytes) const;
+  Result<void> sync_content() const;
+  // The image has every change before `end_position`. Makes it independent of the log.
+  Result<void> detach_log(uint64_t end_position) const;
+
+ private:
+  DurableFiles() = default;
+
+  std::unique_ptr<DiskFile> image_;
+  std::unique_ptr<DiskFile> log_;
+  std::unique_ptr<DiskFile> sums_;
+  Word trailer_reference_;
+};
+
+}  // namespace poolfs

@@ -1,0 +1,109 @@
+#include "pool/durable/page_loader.h"
+
+#include <sys/mman.h>
+
+#include <array>
+
+#include "common/bits.h"
+
+namespace poolfs {
+namespace {
+
+constexpr uint64_t kPageSize = 4096;
+// The queue depth at which an NVMe drive reaches its throughput.
+constexpr size_t kMaxReaderCount = 64;
+// The kernel shortens a larger readahead to the device's limit.
+constexpr size_t kReadaheadSize = size_t{128} << 10;
+
+}  // namespace
+
+void PageLoader::visit_paged_parts(Region region, const auto& visit) const {
+  for (const Region& paged : paged_regions_) {
+    const uint64_t start = to_integer(std::max(region.offset, paged.offset));
+    const uint64_t end =
+        to_integer(std::min(region.offset + region.size, paged.offset + paged.size));
+    if (start >= end) continue;
+    const uint64_t page_start = start - start % kPageSize;
+    visit(memory_.get_bytes({PoolOffset{page_start}, round_up(end, kPageSize) - page_start}));
+  }
+}
+
+bool PageLoader::is_paged(Region region) const {
+  return std::ranges::any_of(paged_regions_, [region](const Region& paged) {
+    return paged.offset <= region.offset &&
+           region.offset + region.size <= paged.offset + paged.size;
+  });
+}
+
+bool PageLoader::is_resident(Region region) const {
+  bool has_all_pages = true;
+  visit_paged_parts(region, [&](std::span<std::byte> bytes) {
+    std::array<unsigned char, 256> states{};
+    while (has_all_pages && !bytes.empty()) {
+      const size_t page_count = std::min(states.size(), bytes.size() / kPageSize);
+      has_all_pages = mincore(bytes.data(), page_count * kPageSize, states.data()) == 0 &&
+                      std::ranges::all_of(std::span(states).first(page_count),
+                                          [](unsigned char state) { return (state & 1) != 0; });
+      bytes = bytes.subspan(page_count * kPageSize);
+    }
+  });
+  return has_all_pages;
+}
+
+void PageLoader::load_regions(std::span<const Region> regions) const {
+  // The first pass submits all reads, which page faults would issue one page at a time.
+  for (const Region& region : regions) {
+    visit_paged_parts(region, [](std::span<std::byte> bytes) {
+      for (size_t offset = 0; offset < bytes.size(); offset += kReadaheadSize)
+        madvise(&bytes[offset], std::min(kReadaheadSize, bytes.size() - offset), MADV_WILLNEED);
+    });
+  }
+  for (const Region& region : regions) {
+    visit_paged_parts(region, [&](std::span<std::byte> bytes) {
+      if (madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ) == 0 || errno != EFAULT) return;
+      handle_failure_(
+          {EIO,
+           fmt::format(
+               "cannot read {} bytes at offset {}: the file was truncated, or its disk has failed",
+               region.size, to_integer(region.offset))});
+    });
+  }
+}
+
+void PageLoader::start_loading(std::vector<Region> regions,
+                               std::function<void()> handle_completion) {
+  std::unique_lock lock(mutex_);
+  requests_.push_back({std::move(regions), std::move(handle_completion)});
+  if (++pending_count_ > readers_.size() && readers_.size() < kMaxReaderCount)
+    readers_.emplace_back(std::bind_front(&PageLoader::run_reader, this));
+  lock.unlock();
+  request_added_.notify_one();
+}
+
+void PageLoader::run_reader(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "page-loader");
+  std::unique_lock lock(mutex_);
+  while (request_added_.wait(lock, stop_token, [this] { return !requests_.empty(); })) {
+    const Request request = std::move(requests_.front());
+    requests_.pop_front();
+    lock.unlock();
+    load_regions(request.regions);
+    if (request.handle_completion) request.handle_completion();
+    lock.lock();
+    --pending_count_;
+    has_progress_ = true;
+  }
+}
+
+void PageLoader::release_pages(Region region) const {
+  visit_paged_parts(region, [](std::span<std::byte> bytes) {
+    madvise(bytes.data(), bytes.size(), MADV_DONTNEED);
+  });
+}
+
+bool PageLoader::is_stalled() {
+  const std::scoped_lock lock(mutex_);
+  return !std::exchange(has_progress_, false) && pending_count_ != 0;
+}
+
+}  // namespace poolfs

@@ -1,0 +1,114 @@
+#include "server/durable/durable_file.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/bits.h"
+#include "pool/durable/log_file.h"
+#include "pool/integrity/dirty_flag.h"
+#include "pool/mapped/backing_store.h"
+#include "pool/protocol/handshake.h"
+
+namespace poolfs {
+namespace {
+
+// The capacity also bounds the memory of the data that no checkpoint has written yet.
+constexpr uint64_t kMinLogCapacity = uint64_t{32} << 20;
+constexpr uint64_t kMaxLogCapacity = uint64_t{256} << 20;
+constexpr uint64_t kFileBytesPerLogByte = 32;
+// Also the delay until an overwritten file is noticed.
+constexpr std::chrono::milliseconds kSignalTimeout{100};
+
+// Shrinks each region to whole pages.
+std::vector<Region> align_regions(std::span<const Region> regions) {
+  std::vector<Region> aligned_regions;
+  for (const Region& region : regions) {
+    const uint64_t start = round_up(to_integer(region.offset), kLogBlockSize);
+    const uint64_t end = to_integer(region.offset + region.size) / kLogBlockSize * kLogBlockSize;
+    if (start < end) aligned_regions.push_back({PoolOffset{start}, end - start});
+  }
+  return aligned_regions;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DurableFile>> DurableFile::start(MappedPool& pool,
+                                                        std::vector<Region> paged_regions,
+                                                        std::span<const uint64_t> page_sums) {
+  if (const Result<void> result = pool.acquire_exclusive_lock(); !result) {
+    if (result.error().code != EBUSY) return tl::make_unexpected(result.error());
+    return make_error(EBUSY,
+                      "{}: a mount or a command has mapped the file, which is on a disk; a durable "
+                      "server must be its only user, so stop that process, and give it the URL",
+                      pool.get_location());
+  }
+  TRY(check_dirty_flag(pool));
+  TRY(allocate_holes(pool.get_file().get(), pool.get_location()));
+  const uint64_t capacity =
+      std::clamp(round_up(pool.get_size() / kFileBytesPerLogByte, kLogBlockSize), kMinLogCapacity,
+                 kMaxLogCapacity);
+  DurableFiles files = TRY(create_durable_files(pool, capacity, !page_sums.empty()));
+  paged_regions = align_regions(paged_regions);
+  TRY(pool.make_mapping_private(paged_regions));
+  auto file = std::make_unique<DurableFile>(pool, std::move(paged_regions), page_sums,
+                                            std::move(files), capacity);
+  TRY(file->log_.attach_log());
+  file->flusher_ = std::jthread(std::bind_front(&DurableFile::run_flusher, file.get()));
+  file->checkpointer_ = std::jthread(std::bind_front(&DurableFile::run_checkpointer, file.get()));
+  return file;
+}
+
+DurableFile::DurableFile(const MappedPool& pool, std::vector<Region> paged_regions,
+                         std::span<const uint64_t> page_sums, DurableFiles files, uint64_t capacity)
+    : location_(pool.get_location()),
+      page_sums_(page_sums.begin(), page_sums.end()),
+      log_(std::move(files), pool.get_memory(), page_sums_,
+           {.capacity = capacity,
+            .random_value = generate_random_id(),
+            .request_flush = [this] { flush_signal_.send_signal(); },
+            .request_checkpoint = [this] { checkpoint_signal_.send_signal(); },
+            .release_pages = [this](Region region) { loader_.release_pages(region); },
+            .report_failure =
+                [this](const Error& error) {
+                  spdlog::error("{}: confirms no more requests: {}", location_,
+                                describe_error(error));
+                }}),
+      loader_(pool.get_memory(), std::move(paged_regions),
+              [this](const Error& error) { log_.record_failure(error); }) {}
+
+DurableFile::~DurableFile() {
+  if (!flusher_.joinable()) return;
+  checkpointer_ = {};
+  flusher_ = {};
+  if (const Result<void> result = log_.close_log(); !result) {
+    spdlog::warn("{} still needs its log: {}", location_, describe_error(result.error()));
+  }
+}
+
+// The log keeps and reports each failure of these two.
+void DurableFile::run_flusher(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "log-flusher");
+  while (!stop_token.stop_requested() && log_.flush_changes())
+    flush_signal_.wait_for_signal(stop_token);
+}
+
+void DurableFile::run_checkpointer(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "checkpointer");
+  while (!stop_token.stop_requested() && log_.check_image()) {
+    if (log_.continue_checkpoint() == false) checkpoint_signal_.wait_for_signal(stop_token);
+  }
+}
+
+void DurableFile::Signal::send_signal() {
+  std::unique_lock lock(mutex_);
+  is_pending_ = true;
+  lock.unlock();
+  signal_sent_.notify_one();
+}
+
+void DurableFile::Signal::wait_for_signal(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  signal_sent_.wait_for(lock, stop_token, kSignalTimeout, [this] { return is_pending_; });
+  is_pending_ = false;
+}
+
+}  // namespace poolfs
