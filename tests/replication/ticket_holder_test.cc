@@ -12,6 +12,7 @@ class TicketHolderTest : public testing::Test, public ReplicaEnvironment {
   std::vector<std::string> list_arbiters() override { return arbiter_addresses_; }
   void send_request(const std::string& address, ByteBuffer) override { polled_address_ = address; }
   std::unique_ptr<LogStream> open_log(const std::string&, uint64_t) override { return nullptr; }
+  uint64_t count_pollers() override { return 0; }
   void notify_subscriber(uint64_t) override {}
   Result<void> mark_file_replicated() override { return {}; }
   void report_event(const std::string&) override {}

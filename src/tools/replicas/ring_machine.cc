@@ -68,7 +68,7 @@ std::vector<ReplicaServiceOptions> RingMachine::plan_first_replicas() const {
 
 std::shared_ptr<ReplicaService> RingMachine::add_replica(const ReplicaServiceOptions& options) {
   if (options.file_index == 0) own_port_server_.reset();
-  const auto service = std::make_shared<ReplicaService>(options, key_);
+  auto service = std::make_shared<ReplicaService>(options, key_);
   replicas_.push_back({options.member_index.value(), {own_machine_, options.file_index}, service});
   group_.add_service(service);
   return service;
