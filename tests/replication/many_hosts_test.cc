@@ -1,6 +1,7 @@
 // What a member with many hosts does to save packets.
 #include "pair_fixture.h"
 #include "pool/protocol/batch_codec.h"
+#include "pool/remote/replicas/replica_locator.h"
 #include "pool/remote/request_limiter.h"
 #include "server/replication/load_monitor.h"
 
@@ -93,6 +94,30 @@ TEST_F(ManyHostsTest, StatusCountsTheConnectionsThatPoll) {
   EXPECT_NE(fetch_status(first_).descriptor_budget, 0);
   clients.clear();
   EXPECT_TRUE(wait_until([&] { return fetch_status(first_).poller_count < kClientCount; }));
+}
+
+TEST_F(ManyHostsTest, StalledHostPollsLessOftenAmongManyOthers) {
+  constexpr size_t kClientCount = 400;
+  constexpr std::chrono::milliseconds kExpectedPeriod{64};
+  constexpr int kPollCount = 12;
+  start_pair();
+  std::list<ControlClient> clients;
+  while (clients.size() < kClientCount) {
+    REQUIRE(clients.emplace_back(second_.port.get_address(), derive_token_key(""), kCommandTimeout)
+                .fetch_status());
+  }
+  // The locator learns no usable address of the primary, so it polls at its fast period.
+  ReplicaLocator locator({second_.host_link.get_address()}, derive_token_key(""), nullptr,
+                         std::make_shared<TaskScheduler>());
+  const auto wait_for_polls = [&](int count) {
+    const uint64_t expected_size =
+        second_.host_link.get_request_size() + count * (kFrameHeaderSize + sizeof(StatusRequest));
+    ASSERT_TRUE(wait_until([&] { return second_.host_link.get_request_size() >= expected_size; }));
+  };
+  wait_for_polls(kPollCount);  // Includes the handshakes.
+  const auto start_time = std::chrono::steady_clock::now();
+  wait_for_polls(kPollCount);
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, (kPollCount - 3) * kExpectedPeriod);
 }
 
 TEST(RequestLimitTest, HostsFitIntoTheDescriptorsOfAReplica) {

@@ -65,6 +65,7 @@ void StreamProxy::relay_bytes(const std::stop_token& stop_token, FileDescriptor 
       if (requests.at(index).revents == 0 || is_held(index)) continue;
       const ssize_t size = recv(sockets.at(index), buffer.data(), buffer.size(), 0);
       if (size <= 0 || !send_all(sockets.at(1 - index), std::span(buffer).first(size))) return;
+      if (index == 0) request_size_ += size;
       std::this_thread::sleep_for(size * byte_delay_.load());
     }
   }

@@ -19,6 +19,8 @@ class StreamProxy {
   }
   // Limits the bandwidth of each connection.
   void set_byte_delay(std::chrono::microseconds delay) { byte_delay_ = delay; }
+  // The bytes that clients have sent.
+  uint64_t get_request_size() const { return request_size_; }
 
  private:
   void accept_connections(const std::stop_token& stop_token);
@@ -31,6 +33,7 @@ class StreamProxy {
   std::atomic<bool> holds_requests_ = false;
   std::atomic<bool> holds_replies_ = false;
   std::atomic<std::chrono::microseconds> byte_delay_{};
+  mutable std::atomic<uint64_t> request_size_ = 0;
   std::jthread acceptor_;
 };
 

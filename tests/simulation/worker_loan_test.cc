@@ -7,6 +7,7 @@
 #include "simulation/scenario.h"
 #include "simulation/test_scale.h"
 #include "support/busy_workers.h"
+#include "support/result_assertions.h"
 
 namespace poolfs::simulation {
 namespace {
@@ -113,6 +114,34 @@ INSTANTIATE_TEST_SUITE_P(Simulation, WorkerLoanTest,
                            return std::string(std::get<0>(info.param) ? "Remote" : "Mapped") +
                                   (std::get<1>(info.param) ? "Crash" : "Pause");
                          });
+
+TEST(PartitionedWorkerLoanTest, MostPartitionsGetOnlyTheLoadOfTheStatusWord) {
+  Cluster cluster({.simulator = {.is_remote = true},
+                   .format = {.max_hosts = 16,
+                              .partition_count = 8,
+                              .workers_per_host = kWritersPerHost,
+                              .hazard_slots_per_host = 16,
+                              .removal_log_capacity = 8,
+                              .bucket_count = 512,
+                              .record_count = 1024,
+                              .word_line_count = 1024,
+                              .listing_page_count = 512,
+                              .data_block_count = 256},
+                   .should_poison = false});
+  FileSystem& file_system = *join_new_host(cluster).file_system;
+  const InodeNumber directory =
+      REQUIRE(file_system.make_directory({}, kRootInode, "d", 0770)).inode;
+  const auto& servers = cluster.get_simulator().get_servers();
+  std::vector<uint64_t> request_counts;
+  test::run_with_busy_workers(file_system, directory, test::CallKind::kWrite, kWritersPerHost, [&] {
+    for (const auto& server : servers) request_counts.push_back(server.get_request_count());
+    REQUIRE(file_system.make_directory({}, kRootInode, "other", 0770));
+    for (size_t index = 0; index < servers.size(); ++index)
+      request_counts[index] = servers[index].get_request_count() - request_counts[index];
+  });
+  EXPECT_EQ(file_system.get_counter(Counter::kAddedWriters), 1);
+  EXPECT_EQ(std::ranges::min(request_counts), 1);
+}
 
 }  // namespace
 }  // namespace poolfs::simulation
