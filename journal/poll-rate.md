@@ -28,7 +28,7 @@ Three requests are the least with which no wait for a permit can [form a cycle](
 
 ## A search for a writer
 
-A host that borrows a writer loaded the host records of all partitions, and then that writer's status words in all partitions. It now searches its home partition first, so most servers get one request instead of two.
+A host that borrows a writer loaded the host records of all partitions, and then that writer's status words in all partitions. It now searches its home partition first, so in the simulator a partition gets at least two requests instead of five.
 The status words remain, and [still wait](writers-during-failover.md) for a silent server.
 
 ## Not changed

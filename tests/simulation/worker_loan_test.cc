@@ -115,7 +115,7 @@ INSTANTIATE_TEST_SUITE_P(Simulation, WorkerLoanTest,
                                   (std::get<1>(info.param) ? "Crash" : "Pause");
                          });
 
-TEST(PartitionedWorkerLoanTest, MostPartitionsGetOnlyTheLoadOfTheStatusWord) {
+TEST(PartitionedWorkerLoanTest, SearchForAWriterStartsInTheHomePartition) {
   Cluster cluster({.simulator = {.is_remote = true},
                    .format = {.max_hosts = 16,
                               .partition_count = 8,
@@ -140,7 +140,8 @@ TEST(PartitionedWorkerLoanTest, MostPartitionsGetOnlyTheLoadOfTheStatusWord) {
       request_counts[index] = servers[index].get_request_count() - request_counts[index];
   });
   EXPECT_EQ(file_system.get_counter(Counter::kAddedWriters), 1);
-  EXPECT_EQ(std::ranges::min(request_counts), 1);
+  // The writer's new connection checks the host record, and then loads the status word.
+  EXPECT_EQ(std::ranges::min(request_counts), 2);
 }
 
 }  // namespace
