@@ -231,6 +231,20 @@ TEST_F(MachineTest, RefusalsNameTheCauseAndChangeNothing) {
   expect_refusal({"machine", "list", "tcp://" + machines_[0].address}, "must list the machines");
 }
 
+TEST_F(MachineTest, MachineWithoutRoomIsRefused) {
+  start_pool(3, 0);
+  const Machine& machine = machines_.emplace_back();
+  const auto server = REQUIRE(ChildProcess::spawn(
+      {"unshare", "--mount", "--map-root-user", "sh", "-c",
+       R"(mount -t tmpfs -o size=32M none $0 && exec "$@")", machine.directory.get_path(),
+       get_poolfs_binary(), "serve", machine.directory.get_path() / "pool", "--threads=1",
+       fmt::format("--machines={}", fmt::join(listed_addresses_, ",")),
+       "--this-machine=" + machine.address}));
+  ASSERT_TRUE(wait_until([&] { return server->read_standard_output().starts_with("listening"); }))
+      << server->read_standard_error();
+  expect_refusal(make_command("add", {3}), "has 32.0 MiB free, and needs");
+}
+
 MachineTable make_table(size_t machine_count) {
   std::vector<std::string> machines;
   while (machines.size() < machine_count) machines.push_back(fmt::format("m{}", machines.size()));

@@ -31,6 +31,11 @@ std::vector<Region> align_regions(std::span<const Region> regions) {
 
 }  // namespace
 
+uint64_t compute_log_capacity(uint64_t file_size) {
+  return std::clamp(round_up(file_size / kFileBytesPerLogByte, kLogBlockSize), kMinLogCapacity,
+                    kMaxLogCapacity);
+}
+
 Result<std::unique_ptr<DurableFile>> DurableFile::start(MappedPool& pool,
                                                         std::vector<Region> paged_regions,
                                                         std::span<const uint64_t> page_sums) {
@@ -43,9 +48,7 @@ Result<std::unique_ptr<DurableFile>> DurableFile::start(MappedPool& pool,
   }
   TRY(check_dirty_flag(pool));
   TRY(allocate_holes(pool.get_file().get(), pool.get_location()));
-  const uint64_t capacity =
-      std::clamp(round_up(pool.get_size() / kFileBytesPerLogByte, kLogBlockSize), kMinLogCapacity,
-                 kMaxLogCapacity);
+  const uint64_t capacity = compute_log_capacity(pool.get_size());
   DurableFiles files = TRY(create_durable_files(pool, capacity, !page_sums.empty()));
   paged_regions = align_regions(paged_regions);
   TRY(pool.make_mapping_private(paged_regions));

@@ -7,6 +7,8 @@
 
 namespace poolfs {
 
+uint64_t compute_log_capacity(uint64_t file_size);
+
 // Must not outlive its pool.
 class DurableFile {
  public:

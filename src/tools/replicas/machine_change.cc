@@ -8,6 +8,7 @@
 #include "common/net/socket_address.h"
 #include "common/units.h"
 #include "pool/remote/replicas/machine_client.h"
+#include "server/durable/durable_file.h"
 
 namespace poolfs {
 namespace {
@@ -125,7 +126,7 @@ Result<std::map<std::string, uint64_t>> count_planned_moves(MachineTable table,
   return move_counts;
 }
 
-// Returns the size of a replica's file.
+// Returns the space that the files of one replica take.
 Result<uint64_t> check_partitions(const MachineTable& table, const TokenKey& key) {
   const std::vector<MemberReport> members = fetch_member_reports({table.list_members()}, key);
   for (size_t index = 0; index < members.size(); ++index) {
@@ -140,7 +141,9 @@ Result<uint64_t> check_partitions(const MachineTable& table, const TokenKey& key
                       "run `poolfs upgrade --activate`",
                       primary.active_level, kMachineTableLevel);
   }
-  return primary.identity.file_size;
+  const uint64_t size = primary.identity.file_size;
+  return size + size / kSpareSizeDivisor +
+         (primary.is_durable != 0 ? compute_log_capacity(size) : 0);
 }
 
 Result<void> check_change(const MachineTable& table, const TokenKey& key,
@@ -159,7 +162,7 @@ Result<void> check_change(const MachineTable& table, const TokenKey& key,
         "with more --partitions, and copy the files with `poolfs export` and `import`",
         machines.size(), table.partitions.size());
   }
-  const uint64_t file_size = TRY(check_partitions(table, key));
+  const uint64_t replica_size = TRY(check_partitions(table, key));
   auto move_counts = TRY(count_planned_moves(table, change));
   const auto replies = exchange_machine_tables(machines, key, {});
   std::map<uint64_t, std::string> machines_by_process;
@@ -179,7 +182,7 @@ Result<void> check_change(const MachineTable& table, const TokenKey& key,
         !is_new) {
       return make_error(EINVAL, "{} and {} are the same machine", entry->second, machine);
     }
-    const uint64_t needed_size = move_counts[machine] * (file_size + file_size / kSpareSizeDivisor);
+    const uint64_t needed_size = move_counts[machine] * replica_size;
     if (needed_size > reply.free_bytes) {
       return make_error(ENOSPC, "{}: has {} free, and needs {} for {} further replicas", machine,
                         format_size(reply.free_bytes), format_size(needed_size),

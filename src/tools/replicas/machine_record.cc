@@ -7,6 +7,7 @@
 
 #include <fstream>
 
+#include "pool/mapped/side_file.h"
 #include "pool/remote/replicas/machine_client.h"
 
 namespace poolfs {
@@ -38,8 +39,8 @@ Result<std::string> find_listed_machine(const RingOptions& ring) {
 std::string get_unnamed_address() { return get_replica_address("0.0.0.0", 0).value(); }
 
 MachineRecord::MachineRecord(const std::filesystem::path& path, ServerProcess& process)
-    : path_(path),
-      table_path_(path.string() + ".machines"),
+    : path_(absolute(path)),
+      table_path_(path_.string() + ".machines"),
       process_id_(process.arbiter.get_run_id()) {
   process.handle_machine_request = std::bind_front(&MachineRecord::handle_request, this);
 }
@@ -117,7 +118,7 @@ Result<ByteBuffer> MachineRecord::handle_request(const Frame& frame) {
   const MachineMessage request = TRY(decode_machine_message(FrameType::kMachineRequest, frame));
   std::ignore = merge_table(request.table);  // The reply names the pool of this machine.
   std::error_code error;
-  const auto space = std::filesystem::space(absolute(path_, error).parent_path(), error);
+  const auto space = std::filesystem::space(path_.parent_path(), error);
   std::unique_lock lock(mutex_);
   MachineMessage reply{
       {.process_id = process_id_, .pool_id = pool_id_, .free_bytes = error ? 0 : space.available},
@@ -149,10 +150,7 @@ Result<void> MachineRecord::store_table(const MachineTable& table) const {
   errno = ENOSPC;  // For a short write.
   if (write(file.get(), text.data(), text.size()) == std::ssize(text) && fsync(file.get()) == 0 &&
       rename(temporary_path.c_str(), table_path_.c_str()) == 0) {
-    std::error_code error;
-    const FileDescriptor directory(
-        open(absolute(path_, error).parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (fsync(directory.get()) == 0) return {};
+    return sync_directory_of(table_path_);
   }
   const auto error = make_system_error(table_path_);
   unlink(temporary_path.c_str());
