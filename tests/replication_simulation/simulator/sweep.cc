@@ -24,7 +24,7 @@ struct Scenario {
 
 std::vector<Scenario> add_early_variants(std::vector<Scenario> scenarios) {
   for (Scenario variant : std::vector(scenarios)) {
-    if (!variant.last_informed_machine.empty()) continue;  // For the time of the sweep.
+    if (!variant.last_informed_machine.empty()) continue;             // For the time of the sweep.
     if (variant.name == "steady") variant.final_event = "confirmed";  // By either replica.
     variant.name += "_early";
     variant.starts_early = true;
