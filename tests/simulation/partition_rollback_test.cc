@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "fs/directory/placement.h"
 #include "simulation/cluster/final_check.h"
+#include "simulation/model/base_image.h"
 #include "simulation/model/linearizability.h"
 #include "simulation/scenario.h"
 #include "simulation/test_scale.h"
@@ -16,15 +18,32 @@ namespace {
 // Most accesses are within a batch, and differ little from their neighbours.
 constexpr uint64_t kAccessStep = 5;
 
-// The second rename reuses the descriptors of the first.
-Scenario::Action prepare_renames(Scenario& scenario) {
+// Both renames write two partitions: a new host need not notice the loss of a change to only one.
+// The first replaces a file, and the second reuses its descriptors.
+Scenario::Preparation plan_renames(Scenario& scenario) {
+  const auto get_partition = [&](InodeNumber directory, std::string_view name) {
+    return hash_name_to_partition(scenario.cluster.get_layout(), directory, name);
+  };
+  const auto select_name = [&](InodeNumber directory, PartitionIndex other_partition) {
+    size_t index = 1;
+    while (get_partition(directory, get_test_name(index)) == other_partition) ++index;
+    return get_test_name(index);
+  };
+  const std::string second_name =
+      select_name(scenario.second_directory, get_partition(scenario.first_directory, "n1"));
+  const std::string third_name =
+      select_name(scenario.empty_directory, get_partition(scenario.second_directory, second_name));
+  scenario.execute_checked(scenario.victim, make_rename(scenario.second_directory, "n0",
+                                                        scenario.second_directory, second_name));
   const Scenario::Action first_rename = scenario.make_victim_action(
-      make_rename(scenario.first_directory, "n1", scenario.second_directory, "n0"));
+      make_rename(scenario.first_directory, "n1", scenario.second_directory, second_name));
   const Scenario::Action second_rename = scenario.make_victim_action(
-      make_rename(scenario.second_directory, "n0", scenario.empty_directory, "n2"));
-  return [=] {
-    first_rename();
-    second_rename();
+      make_rename(scenario.second_directory, second_name, scenario.empty_directory, third_name));
+  return [=](Scenario&) {
+    return [=] {
+      first_rename();
+      second_rename();
+    };
   };
 }
 
@@ -40,6 +59,7 @@ std::set<bool> explore_rollbacks(uint32_t member_index, bool loses_suffix) {
     Cluster& cluster = scenario.cluster;
     SimulatedServer& server = cluster.get_simulator().get_servers()[member_index];
     Process& victim = scenario.victim_host.process;
+    const Scenario::Preparation prepare_renames = plan_renames(scenario);
     std::vector<std::byte> copy = server.copy_member();
     is_stopped = false;
     scenario.run_victim(prepare_renames, access_index, [&] {
