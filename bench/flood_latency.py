@@ -14,14 +14,14 @@ import multiprocessing
 import os
 import random
 import statistics
-import subprocess
 import sys
 import time
 from pathlib import Path
 from typing import Any
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/regressions/servers"))
-from replication_harness import Ring, find_port_pair  # type: ignore[import]  # noqa: E402
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/support/python"))
+from harness.network import find_port_pair  # type: ignore[import]  # noqa: E402
+from harness.ring_cluster import Ring  # type: ignore[import]  # noqa: E402
 
 SMALL_OBJECT_SIZE, LARGE_OBJECT_SIZE = 20_000, 8_000_000
 FLOOD_CLIENT_COUNT, PUTS_PER_SECOND, ROUND_COUNT = 8, 100, 3
@@ -30,10 +30,8 @@ FLOOD_CLIENT_COUNT, PUTS_PER_SECOND, ROUND_COUNT = 8, 100, 3
 class SessionRing(Ring):  # type: ignore[misc]
     """Gives each daemon its own session, and so its own scheduler autogroup."""
 
-    def start_process(self, name: str, *arguments: str) -> "subprocess.Popen[bytes]":
-        with open(f"{self.directory}/{name}.log", "a") as log:
-            return subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log,
-                                    start_new_session=True)
+    def start_program(self, command: list[str], **options: Any) -> Any:
+        return super().start_program(command, start_new_session=True, **options)
 
 
 def measure_put(port: int, key: str, body: bytes) -> float:
@@ -132,7 +130,7 @@ def main() -> None:
     try:
         ratios = measure_ratios(ring, options.duration)
     finally:
-        ring.remove_ring()
+        ring.remove_all()
     print("p99 ratios", *(f"{ratio:.2f}" for ratio in ratios))
     print(f"median ratio {statistics.median(ratios):.2f}")
 

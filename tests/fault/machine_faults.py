@@ -11,8 +11,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "regressions/servers"))
-import servers_harness as harness  # noqa: E402
+from harness.files import write_file
+from harness.network_cluster import run_test
+from harness.processes import run_checked
+from harness.waiting import wait_until
 
 HOSTS = [f"host{index}" for index in range(4)]
 HTTP_ADDRESS = "127.0.0.1:8080"  # In the network namespace of each host.
@@ -20,7 +22,7 @@ RECOVERY_TIMEOUT_SECONDS = 120
 
 
 def require_condition(predicate, description):
-    if not harness.wait_until(predicate, RECOVERY_TIMEOUT_SECONDS):
+    if not wait_until(predicate, RECOVERY_TIMEOUT_SECONDS):
         raise RuntimeError(f"not true after {RECOVERY_TIMEOUT_SECONDS} s: {description}")
 
 
@@ -32,7 +34,7 @@ class Experiment:
         self.reconnect_timeout_seconds = reconnect_timeout_seconds
         self.history_directory = network.directory + "/history"
         self.client_ids, self.clients = itertools.count(), {}
-        harness.run_checked(
+        run_checked(
             sys.argv[2],
             "init",
             self.history_directory,
@@ -40,11 +42,11 @@ class Experiment:
             f"--lease-seconds={lease_seconds}",
             f"--reconnect-timeout-seconds={reconnect_timeout_seconds}",
         )
-        harness.write_file(network.directory + "/url", f"http://{HTTP_ADDRESS}".encode())
+        write_file(network.directory + "/url", f"http://{HTTP_ADDRESS}".encode())
         for host in HOSTS:
             self.mount_pool(host)
         tree = self.get_tree(HOSTS[0])
-        harness.run_checked(network.binary, "cache", "create", "--independent", tree)
+        run_checked(network.binary, "cache", "create", "--independent", tree)
         self.wait_for_recorder(self.start_recorder("prepare", HOSTS[0], tree))
         for host in HOSTS:
             self.start_clients(host)
@@ -99,7 +101,7 @@ class Experiment:
 
         def try_write(host):
             with contextlib.suppress(OSError):
-                harness.write_file(f"{self.get_tree(host)}/../{host}", b"x" * (1 << 20))
+                write_file(f"{self.get_tree(host)}/../{host}", b"x" * (1 << 20))
                 return True
 
         def get_record_size(host):
@@ -164,7 +166,7 @@ def wait_for_pool(network, url):
 
 def start_partitioned_pool(network, servers, lease_seconds):
     first_path = network.get_pool_path(servers[0])
-    harness.run_checked(
+    run_checked(
         network.binary,
         "mkfs",
         first_path,
@@ -296,4 +298,4 @@ SCHEDULES = {
 if os.geteuid() != 0:
     print("skipped: network namespaces need root")
     sys.exit(77)
-harness.run_test(lambda network, _: SCHEDULES[sys.argv[3]](network).finish_run(), timeout=560)
+run_test(lambda network, _: SCHEDULES[sys.argv[3]](network).finish_run(), timeout=560)

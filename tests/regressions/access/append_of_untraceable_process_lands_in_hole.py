@@ -2,13 +2,16 @@
 """One host has an empty file open. The other writes its second block. A process that the daemon may
 not trace appends on the first host with RWF_APPEND, and the other then writes the first block. The
 appended record must be at the end of the file (MNT5, B1). The call is repeated after EAGAIN.
-untraceable_harness.py describes the users and the options.
+untraceable_steps.py describes the users and the options.
 """
 import functools
 import os
 
-from access_harness import get_outcome, read_file, run_test, wait_until
-from untraceable_harness import check_cases
+from harness.files import read_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.waiting import wait_until
+from untraceable_steps import check_cases
 
 BLOCK_SIZE, RECORD = 4096, b"appended record"
 

@@ -8,13 +8,16 @@ import resource
 import signal
 import threading
 
-from access_harness import Cluster, is_lock_refused, run_test, wait_until
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.locks import is_lock_refused
+from harness.waiting import wait_until
 
 WAITING_CALL_COUNT = 100
 
 
 def test_outage(binary, is_control):
-    with Cluster(binary, mkfs_options=["--lease", "4s"], is_remote=True) as cluster:
+    with AccessCluster(binary, mkfs_options=["--lease", "4s"], is_remote=True) as cluster:
         host = cluster.start_host("--reconnect-timeout", "never", has_listener=False)
         os.mkdir(f"{host.path}/job")
         # RLIMIT_NPROC does not apply to root, but a new thread also needs memory for its stack.

@@ -10,7 +10,9 @@ import signal
 import threading
 import time
 
-from access_harness import Cluster, run_test, wait_until
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.waiting import wait_until
 
 WAITING_CALL_COUNT = 100
 LEASE_SECONDS = 2
@@ -30,7 +32,9 @@ def start_thread(function, *arguments):
 
 
 def test_outage(binary, is_control):
-    with Cluster(binary, mkfs_options=["--lease", f"{LEASE_SECONDS}s"], is_remote=True) as cluster:
+    with AccessCluster(
+        binary, mkfs_options=["--lease", f"{LEASE_SECONDS}s"], is_remote=True
+    ) as cluster:
         host = cluster.start_host("--reconnect-timeout", "never", has_listener=False)
         os.mkdir(f"{host.path}/job")
         grant_times = []

@@ -6,20 +6,17 @@ the flock (LCK7). With --control, no mount covers the path.
 import os
 import socket
 
-from access_harness import (
-    Cluster,
-    check_call_result,
-    check_lock_in_outage,
-    libc,
-    run_as_user,
-    run_test,
-)
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.locks import check_lock_in_outage
+from harness.system_calls import check_call_result, libc
+from harness.users import run_as_user
 
 DAEMON_ID = 65534
 
 
 def test_outage(binary, is_control):
-    with Cluster(binary, mkfs_options=["--lease", "2s"], is_remote=True) as cluster:
+    with AccessCluster(binary, mkfs_options=["--lease", "2s"], is_remote=True) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         mount = cluster.start_host("--reconnect-timeout", "never", has_listener=False).path
         sender, receiver = socket.socketpair()

@@ -7,16 +7,12 @@ neither ".." nor the error of getcwd(). Once the server stops, the host must ref
 import os
 import socket
 
-from access_harness import (
-    Cluster,
-    check_lock_in_outage,
-    get_outcome,
-    is_lock_refused,
-    libc,
-    run_as_user,
-    run_test,
-    wait_until,
-)
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.locks import check_lock_in_outage, is_lock_refused
+from harness.system_calls import get_outcome, libc
+from harness.users import run_as_user
+from harness.waiting import wait_until
 
 DAEMON_ID = 65534
 PR_SET_DUMPABLE = 4
@@ -32,7 +28,7 @@ def open_working_directory(path, sender, is_control):
 
 
 def test_outage(binary, is_control):
-    with Cluster(binary, mkfs_options=["--lease", "2s"], is_remote=True) as cluster:
+    with AccessCluster(binary, mkfs_options=["--lease", "2s"], is_remote=True) as cluster:
         options = ("--reconnect-timeout", "never")
         root_mount = cluster.start_host(*options, has_listener=False).path
         os.makedirs(f"{root_mount}/parent/child")

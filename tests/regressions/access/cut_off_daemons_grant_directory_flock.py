@@ -8,14 +8,11 @@ import os
 import signal
 import socket
 
-from access_harness import (
-    Cluster,
-    get_outcome,
-    run_as_user,
-    run_test,
-    switch_user,
-    wait_until,
-)
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.users import run_as_user, switch_user
+from harness.waiting import wait_until
 
 DAEMON_ID, TIMEOUT = 65534, 40
 DAEMONS = {
@@ -86,7 +83,7 @@ def check_outage(cluster, hosts, descriptors):
 
 
 def test_outage(binary, is_control):
-    with Cluster(binary, mkfs_options=["--lease", "2s"], is_remote=True) as cluster:
+    with AccessCluster(binary, mkfs_options=["--lease", "2s"], is_remote=True) as cluster:
         other = cluster.start_host("--allow-other", has_listener=False).path
         os.chmod(other, 0o777)
         cluster.use_daemon_user(DAEMON_ID)

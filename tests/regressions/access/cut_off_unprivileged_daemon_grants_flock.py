@@ -12,15 +12,12 @@ import socket
 import stat
 import time
 
-from access_harness import (
-    Cluster,
-    check_call_result,
-    is_lock_refused,
-    libc,
-    run_as_user,
-    run_test,
-    wait_until,
-)
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.locks import is_lock_refused
+from harness.system_calls import check_call_result, libc
+from harness.users import run_as_user
+from harness.waiting import wait_until
 
 DAEMON_ID, MNT_DETACH = 65534, 2
 CASES = ("renamed", "parent_renamed", "removed", "covered", "detached", "unreadable")
@@ -61,7 +58,7 @@ def change_path(case, mount, other):
 
 
 def test_outage(binary, is_control):
-    with Cluster(binary, mkfs_options=["--lease", "2s"], is_remote=True) as cluster:
+    with AccessCluster(binary, mkfs_options=["--lease", "2s"], is_remote=True) as cluster:
         url, cluster.pool = cluster.pool, cluster.pool_file
         other = cluster.start_host("--allow-other", has_listener=False).path
         cluster.pool = url

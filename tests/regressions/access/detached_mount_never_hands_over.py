@@ -8,7 +8,11 @@ import signal
 import subprocess
 import time
 
-from access_harness import Cluster, SetupError, libc, run_test, wait_until
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.system_calls import libc
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 DAEMON_ID, PR_SET_DUMPABLE = 65534, 4
 
@@ -27,7 +31,7 @@ def start_child(function):
 
 
 def test_handover(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         first, second = (cluster.start_host(has_listener=False).path for _ in range(2))
         cluster.daemon_uid = None

@@ -9,7 +9,11 @@ import mmap
 import os
 import subprocess
 
-from access_harness import Cluster, get_outcome, libc, run_as_user, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome, libc
+from harness.users import run_as_user
 
 DAEMON_ID = 65534
 libc.mmap.restype = ctypes.c_void_p
@@ -31,7 +35,7 @@ def lock_after_extension(first, second, is_control):
 
 
 def test_lock(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         first, second = (cluster.start_host(has_listener=False).path for _ in range(2))
         cluster.daemon_uid = None

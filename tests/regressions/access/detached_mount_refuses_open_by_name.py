@@ -8,7 +8,11 @@ import fcntl
 import os
 import subprocess
 
-from access_harness import Cluster, get_outcome, read_file, run_as_user, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.users import run_as_user
 
 DAEMON_ID = 65534
 
@@ -25,7 +29,7 @@ def call_after_change(first, second, is_control):
 
 
 def test_calls(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         first, second = (

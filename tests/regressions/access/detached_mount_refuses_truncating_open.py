@@ -6,7 +6,11 @@ log open. Host B appends to the log. Expected: the process can reopen it with O_
 import os
 import subprocess
 
-from access_harness import Cluster, get_outcome, read_file, run_as_user, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.users import run_as_user
 
 DAEMON_ID = 65534
 
@@ -25,7 +29,7 @@ def reopen_after_append(first, second, is_control):
 
 
 def test_reopen(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         first, second = (cluster.start_host(has_listener=False).path for _ in range(2))
         cluster.daemon_uid = None

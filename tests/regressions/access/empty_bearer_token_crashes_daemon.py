@@ -7,16 +7,20 @@ wrong token instead.
 import http.client
 import secrets
 
-from access_harness import Cluster, get_outcome, read_file, run_test, wait_until, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.waiting import wait_until
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         host = cluster.start_host(
             "--http-token-file", cluster.write_token("token", secrets.token_hex(16))
         )
         cluster.run_command("cache", "create", f"{host.path}/cache")
-        write_file(f"{host.path}/cache/object")
+        write_file(f"{host.path}/cache/object", b"content")
         token = "wrong" if is_control else ""
         try:
             status = host.send_request(

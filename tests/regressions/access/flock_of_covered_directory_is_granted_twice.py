@@ -6,16 +6,11 @@ process, the open may give ENOLCK instead. With --control, the directory keeps i
 import fcntl
 import os
 
-from access_harness import (
-    Cluster,
-    check_call_result,
-    get_outcome,
-    libc,
-    run_in_child,
-    run_test,
-    switch_user,
-    wait_until,
-)
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.system_calls import check_call_result, get_outcome, libc
+from harness.users import run_in_child, switch_user
+from harness.waiting import wait_until
 
 DAEMON_ID, OTHER_ID, MNT_DETACH = 65534, 2001, 2
 # Each case locks a/b. The values are the start of the open, its path, and the covered path.
@@ -65,7 +60,7 @@ def check_case(first, second, name, is_control):
 
 
 def test_covered_directory(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         options = {"has_listener": False, "capability": "dac_read_search"}
         hosts = {"user": cluster.start_host("--allow-other", **options).path}

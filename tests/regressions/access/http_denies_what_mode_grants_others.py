@@ -7,19 +7,22 @@ with mode 0705, on the mount and over HTTP. With --control the modes are 0644 an
 import os
 import pwd
 
-from access_harness import Cluster, make_directory, read_file, run_as_user, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import make_directory, read_file, write_file
+from harness.listener_cluster import run_test
+from harness.users import run_as_user
 
 
 def test(binary, is_control):
     user = pwd.getpwnam("nobody")
     group_bits = 0o050 if is_control else 0
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         host = cluster.start_host("--allow-other")
         cluster.run_command("cache", "create", f"{host.path}/cache")
         os.chmod(f"{host.path}/cache", 0o755)
         make_directory(f"{host.path}/cache/directory", 0o705 | group_bits)
-        write_file(f"{host.path}/cache/directory/file", mode=0o644)
-        write_file(f"{host.path}/cache/file", mode=0o604 | group_bits & 0o040)
+        write_file(f"{host.path}/cache/directory/file", b"content", mode=0o644)
+        write_file(f"{host.path}/cache/file", b"content", mode=0o604 | group_bits & 0o040)
         violations = []
         for path in ("/cache/file", "/cache/directory/file"):
             content, response = run_as_user(

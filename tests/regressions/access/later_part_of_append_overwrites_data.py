@@ -6,8 +6,11 @@ positioned write must succeed if it is repeated (MNT5). With --control, no threa
 """
 import os
 
-from access_harness import Cluster, read_file, run_test, wait_until
-from untraceable_harness import (
+from harness.access_cluster import AccessCluster
+from harness.files import read_file
+from harness.listener_cluster import run_test
+from harness.waiting import wait_until
+from untraceable_steps import (
     DAEMON_ID,
     MIB,
     NEW_CONTENT,
@@ -42,7 +45,7 @@ def check_positioned_write(first, second):
 
 
 def test_append(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
+    with AccessCluster(binary, is_remote=True) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         first, second = start_hosts(cluster)

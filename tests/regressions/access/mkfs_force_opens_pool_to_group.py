@@ -7,7 +7,10 @@ The pool has mode 0600 and group 3000, and an ACL lets one further user open it,
 import os
 import struct
 
-from access_harness import Cluster, SetupError, run_as_user, run_test
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.users import run_as_user
+from harness.verdict import SetupError
 
 ACL_USER_ID, MEMBER_ID, GROUP_ID, NO_ID = 2001, 2002, 3000, 0xFFFFFFFF
 # Tag, permissions and ID: the owner, the further user, the group, the mask and others.
@@ -21,7 +24,7 @@ ACL_ENTRIES = [
 
 
 def test(binary, is_control):
-    with Cluster(binary, "64M") as cluster:
+    with AccessCluster(binary, "64M") as cluster:
 
         def can_open_pool(uid, groups=()):
             return (

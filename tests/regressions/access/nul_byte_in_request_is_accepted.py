@@ -6,7 +6,9 @@ With --control the requests have %00 in the path, and the byte 1 in the headers.
 import os
 import socket
 
-from access_harness import Cluster, read_file, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
 
 
 def send_bytes(port, request):
@@ -34,11 +36,11 @@ def test(binary, is_control):
             + b"\r\nIf-Match: *\r\n\r\nhello"
         ),
     }
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         host = cluster.start_host()
         tree = f"{host.path}/cache"
         cluster.run_command("cache", "create", tree)
-        write_file(f"{tree}/old")
+        write_file(f"{tree}/old", b"content")
         statuses = {name: send_bytes(host.port, request) for name, request in requests.items()}
         files = {name: read_file(f"{tree}/{name}") for name in os.listdir(tree)}
         if files == {"old": b"content"} and not any(

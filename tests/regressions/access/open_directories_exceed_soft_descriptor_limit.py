@@ -5,7 +5,10 @@ RLIMIT_NOFILE below their number, and all opens must succeed. With --control, th
 import os
 import resource
 
-from access_harness import Cluster, get_outcome, run_in_child, run_test
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.users import run_in_child
 
 SOFT_LIMIT, DIRECTORY_COUNT = 128, 200
 
@@ -19,7 +22,7 @@ def open_directories(mount):
 
 
 def test_opens(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
+    with AccessCluster(binary, is_remote=True) as cluster:
         limits = resource.getrlimit(resource.RLIMIT_NOFILE)
         if not is_control:
             resource.setrlimit(resource.RLIMIT_NOFILE, (SOFT_LIMIT, limits[1]))

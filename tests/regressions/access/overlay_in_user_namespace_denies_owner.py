@@ -8,21 +8,12 @@ the namespace.
 import multiprocessing.connection
 import os
 
-from access_harness import (
-    CLONE_NEWNS,
-    CLONE_NEWUSER,
-    Cluster,
-    SetupError,
-    check_call_result,
-    get_outcome,
-    libc,
-    make_directory,
-    read_file,
-    run_in_child,
-    run_test,
-    switch_user,
-    write_file,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import make_directory, read_file, write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import CLONE_NEWNS, CLONE_NEWUSER, check_call_result, get_outcome, libc
+from harness.users import run_in_child, switch_user
+from harness.verdict import SetupError
 
 FIRST_HOST_ID = 100000
 JOB_ID = 5
@@ -69,7 +60,7 @@ def read_through_overlay(parent, scratch, is_control):
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         host = cluster.start_host("--allow-other")
         expected = read_through_overlay(
             cluster.directory, f"{cluster.directory}/scratch0", is_control

@@ -7,21 +7,18 @@ import mmap
 import os
 import signal
 
-from access_harness import (
-    Cluster,
-    check_call_result,
-    libc,
-    run_test,
-    switch_user,
-    wait_until,
-    write_file,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import check_call_result, libc
+from harness.users import switch_user
+from harness.waiting import wait_until
 
 DAEMON_ID, FILE_COUNT, MNT_FORCE = 65534, 80, 1
 
 
 def test_prefetch(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         check_call_result(libc.mount(b"tmpfs", b"/sys/fs/fuse/connections", b"tmpfs", 0, None))
         paths = [cluster.start_host(has_listener=False).path for _ in range(2)]

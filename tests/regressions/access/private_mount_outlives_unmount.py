@@ -7,22 +7,19 @@ import mmap
 import os
 import subprocess
 
-from access_harness import (
-    Cluster,
-    deny_user_namespaces,
-    is_mounted,
-    libc,
-    run_as_user,
-    run_test,
-    wait_until,
-    write_file,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.mounts import is_mounted
+from harness.system_calls import libc
+from harness.users import deny_user_namespaces, run_as_user
+from harness.waiting import wait_until
 
 DAEMON_ID, TIMEOUT = 65534, 30
 
 
 def use_mount(host, ending):
-    write_file(f"{host.path}/file")
+    write_file(f"{host.path}/file", b"content")
     with open(f"{host.path}/file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         mapping[0] = 1
         mapping.flush()
@@ -51,7 +48,7 @@ def check_ending(cluster, ending, has_private_mount):
 
 def test_endings(binary, is_control):
     violations = []
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         for has_private_mount in (True,) if is_control else (True, False):

@@ -7,7 +7,10 @@ import mmap
 import os
 import resource
 
-from access_harness import Cluster, run_as_user, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.users import run_as_user
 
 DAEMON_ID, READ_COUNT = 65534, 200
 
@@ -28,7 +31,7 @@ def read_beside_mapping(host, is_control):
 
 
 def test_read(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         host = cluster.start_host(has_listener=False)
         cluster.daemon_uid = None

@@ -12,17 +12,14 @@ import socket
 import struct
 import time
 
-from access_harness import (
-    Cluster,
-    SetupError,
-    find_free_port,
-    get_outcome,
-    read_file,
-    run_as_user,
-    run_test,
-    wait_until,
-    write_file,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
+from harness.network import find_free_port
+from harness.system_calls import get_outcome
+from harness.users import run_as_user
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 CHALLENGE_TYPE, REFUSAL_TYPE = 1, 4
 WRONG_TOKEN_CAUSE, POOL_OVERWRITTEN_CAUSE = 1, 3
@@ -58,13 +55,13 @@ def serve_refusals(port, banner, cause):
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         token_options = ("--token-file", cluster.write_token("token", secrets.token_hex(16)))
         cluster.server_port = find_free_port()
         cluster.pool = f"tcp://127.0.0.1:{cluster.server_port}"
         cluster.start_server(*token_options)
         host = cluster.start_host(*token_options)
-        write_file(f"{host.path}/file")
+        write_file(f"{host.path}/file", b"content")
         banner = read_banner(cluster.server_port)
         cluster.server.terminate()
         cluster.server.wait(20)

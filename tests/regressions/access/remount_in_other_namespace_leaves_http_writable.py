@@ -9,14 +9,12 @@ import os
 import subprocess
 import time
 
-from access_harness import (
-    Cluster,
-    SetupError,
-    enter_private_mount_namespace,
-    get_outcome,
-    run_test,
-    write_file,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.mounts import enter_private_mount_namespace
+from harness.system_calls import get_outcome
+from harness.verdict import SetupError
 
 
 def remount(host, mode, is_in_other_namespace):
@@ -34,7 +32,7 @@ def remount(host, mode, is_in_other_namespace):
 
 def test(binary, is_control):
     enter_private_mount_namespace()
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         host, observer = cluster.start_host(), cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache")
         # Any other change of the daemon's mount table hides the bug, so there are several attempts.
@@ -43,7 +41,7 @@ def test(binary, is_control):
             if host.send_request("PUT", "/cache/old", b"old")[0] != 201:
                 raise SetupError("a PUT on the writable mount has failed")
             remount(host, "ro", is_in_other_namespace=not is_control)
-            if get_outcome(lambda: write_file(f"{host.path}/file")) != "EROFS":
+            if get_outcome(lambda: write_file(f"{host.path}/file", b"content")) != "EROFS":
                 raise SetupError("the remount has not made the mount read-only")
             time.sleep(2)
             statuses = [

@@ -5,7 +5,10 @@ directory is not opened.
 """
 import os
 
-from access_harness import Cluster, libc, run_as_user, run_test
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.system_calls import libc
+from harness.users import run_as_user
 
 DAEMON_ID = 65534
 PR_SET_DUMPABLE = 4
@@ -22,7 +25,7 @@ def read_link_after_removal(path, should_open):
 
 
 def test_name(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
+    with AccessCluster(binary, is_remote=True) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         path = cluster.start_host(has_listener=False).path + "/job"

@@ -2,15 +2,17 @@
 """Two descriptors of one file on one host must stay coherent after another host has renamed it.
 
 A process that the daemon may not trace maps a file and calls realpath() on it. The other host
-renames the file, and the process opens the new name. untraceable_harness.py describes the users and
+renames the file, and the process opens the new name. untraceable_steps.py describes the users and
 the options. Needs Linux 6.6.
 """
 import functools
 import mmap
 import os
 
-from access_harness import libc, read_file, run_test, write_file
-from untraceable_harness import check_cases
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import libc
+from untraceable_steps import check_cases
 
 
 def open_both_names(first, second, flags):

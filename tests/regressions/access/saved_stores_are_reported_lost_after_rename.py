@@ -9,7 +9,11 @@ import fcntl
 import mmap
 import os
 
-from access_harness import Cluster, SetupError, get_outcome, read_file, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.verdict import SetupError
 
 
 def check_publication(first, second, publish, final_call, is_control):
@@ -40,7 +44,7 @@ def check_publication(first, second, publish, final_call, is_control):
 
 
 def check_publications(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         paths = [cluster.start_host(has_listener=False).path for _ in range(2)]
         return [
             violation

@@ -8,16 +8,12 @@ owner, and a write and a truncation by an ordinary user.
 import ctypes
 import os
 
-from access_harness import (
-    Cluster,
-    SetupError,
-    check_call_result,
-    libc,
-    run_in_child,
-    run_test,
-    switch_user,
-    write_file,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import check_call_result, libc
+from harness.users import run_in_child, switch_user
+from harness.verdict import SetupError
 
 OWNER_ID = 2001
 
@@ -40,7 +36,7 @@ def collect_modes(directory, is_control):
     modes = {}
     for name, call in calls.items():
         path = f"{directory}/{name}"
-        write_file(path, mode=0o4777, owner=(OWNER_ID, OWNER_ID))
+        write_file(path, b"content", mode=0o4777, owner=(OWNER_ID, OWNER_ID))
         if isinstance(outcome := run_in_child(lambda: call(path)), str):
             raise SetupError(f"{name} of {path} gives {outcome}")
         modes[name] = os.stat(path).st_mode & 0o7777
@@ -48,7 +44,7 @@ def collect_modes(directory, is_control):
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         expected = collect_modes(cluster.directory, is_control)
         actual = collect_modes(cluster.start_host("--allow-other").path, is_control)
         return [

@@ -5,8 +5,9 @@ other host's data must stay (MNT5). With --control, no thread stops.
 """
 import os
 
-from access_harness import Cluster, run_test
-from untraceable_harness import (
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from untraceable_steps import (
     DAEMON_ID,
     NEW_CONTENT,
     OLD_CONTENT,
@@ -16,7 +17,7 @@ from untraceable_harness import (
 
 
 def test_append(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
+    with AccessCluster(binary, is_remote=True) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         hosts = start_hosts(cluster)

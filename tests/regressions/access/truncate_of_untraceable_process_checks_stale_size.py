@@ -6,7 +6,11 @@ limit. With --control, the daemon may trace the caller.
 import os
 import resource
 
-from access_harness import Cluster, libc, run_as_user, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import libc
+from harness.users import run_as_user
 
 DAEMON_ID, PR_SET_DUMPABLE = 65534, 4
 OLD_SIZE, SIZE_LIMIT, NEW_SIZE = 900_000, 100_000, 500_000
@@ -19,7 +23,7 @@ def extend_beyond_limit(path, is_control):
 
 
 def test_truncation(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         path = f"{cluster.start_host(has_listener=False).path}/file"
         cluster.daemon_uid = None

@@ -7,8 +7,11 @@ extends it by fallocate() or by a write beyond the old size. The file must have 
 """
 import os
 
-from access_harness import Cluster, get_outcome, libc, read_file, run_test
-from mapping_harness import create_filled_mapping
+from harness.access_cluster import AccessCluster
+from harness.files import read_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome, libc
+from mapping_steps import create_filled_mapping
 
 SIZE, OTHER_SIZE, OTHER_FILE_COUNT, ROUND_COUNT = 4096, 4 << 20, 1, 3
 
@@ -23,7 +26,7 @@ def write_trailer(descriptor):
 
 def check_truncations(binary, is_control):
     violations = []
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         first, second = [f"{cluster.start_host(has_listener=False).path}/file" for _ in range(2)]
         for extend_file in (allocate_file, write_trailer) * ROUND_COUNT:
             other_paths = [f"{first}.{index}" for index in range(OTHER_FILE_COUNT)]

@@ -5,7 +5,10 @@ host has open. An unmount must then succeed. With --control, no other host has i
 import os
 import socket
 
-from access_harness import Cluster, check_call_result, get_outcome, libc, run_as_user, run_test
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.system_calls import check_call_result, get_outcome, libc
+from harness.users import run_as_user
 
 DAEMON_ID, ROUND_COUNT = 65534, 30
 
@@ -20,7 +23,7 @@ def open_directory(path):
 
 
 def test_unmount(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         other = cluster.start_host(has_listener=False)
         if not is_control:

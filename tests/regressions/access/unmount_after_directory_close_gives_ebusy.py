@@ -6,7 +6,10 @@ import os
 import socket
 import time
 
-from access_harness import Cluster, check_call_result, get_outcome, libc, run_as_user, run_test
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.system_calls import check_call_result, get_outcome, libc
+from harness.users import run_as_user
 
 DAEMON_ID, ROUND_COUNT = 65534, 10
 
@@ -22,7 +25,7 @@ def open_directory(path):
 
 
 def test_unmount(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
+    with AccessCluster(binary, is_remote=True) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         errors = []
         for _ in range(ROUND_COUNT):

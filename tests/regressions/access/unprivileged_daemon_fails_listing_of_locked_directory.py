@@ -13,7 +13,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from access_harness import Cluster, get_outcome, run_as_user, run_in_child, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.users import run_as_user, run_in_child
 
 DAEMON_ID, DURATION = 0 if "--root" in sys.argv else 65534, 30
 # The index of the latest directory, and a flag that ends the processes.
@@ -70,7 +74,7 @@ def repeat_until_error(function, root):
 def run_workload(first, second):
     for name in ("queued", "running", "running/0", "temporary", "output"):
         os.mkdir(f"{first}/{name}")
-    write_file(f"{first}/temporary/file")
+    write_file(f"{first}/temporary/file", b"content")
     tasks = [(move_directory, second), (list_either_path, first)] + 3 * [(list_new_path, first)]
     tasks.append((rename_file, first))
     with ThreadPoolExecutor(len(tasks)) as executor:
@@ -81,7 +85,7 @@ def run_workload(first, second):
 
 
 def test_listings(binary, is_control):
-    with Cluster(binary, is_remote="--mapped" not in sys.argv) as cluster:
+    with AccessCluster(binary, is_remote="--mapped" not in sys.argv) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         if DAEMON_ID != 0:
             cluster.use_daemon_user(DAEMON_ID)

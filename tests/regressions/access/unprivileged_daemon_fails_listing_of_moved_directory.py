@@ -10,7 +10,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from access_harness import Cluster, get_outcome, run_as_user, run_in_child, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.users import run_as_user, run_in_child
 
 DAEMON_ID, DURATION = 0 if "--root" in sys.argv else 65534, 40
 # The index of the latest directory, and a flag that ends the processes.
@@ -57,7 +61,7 @@ def repeat_until_error(function, root):
 def run_workload(first, second, is_control):
     for name in ("queued", "running", "running/0", "temporary", "output"):
         os.mkdir(f"{first}/{name}")
-    write_file(f"{first}/temporary/file")
+    write_file(f"{first}/temporary/file", b"content")
     tasks = [(move_directory, second), (list_either_path, first)] + 3 * [(list_new_path, first)]
     if not is_control:
         tasks.append((rename_file, first))
@@ -69,7 +73,7 @@ def run_workload(first, second, is_control):
 
 
 def test_listings(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         if DAEMON_ID != 0:
             cluster.use_daemon_user(DAEMON_ID)

@@ -7,7 +7,10 @@ import collections
 import os
 import time
 
-from access_harness import Cluster, get_outcome, run_as_user, run_test
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.users import run_as_user
 
 DAEMON_ID, DURATION = 65534, 3
 
@@ -41,7 +44,7 @@ def count_outcomes(listed_path, replace_directory, replaced_path):
 
 def test_listings(binary, is_control):
     violations = []
-    with Cluster(binary, is_remote=True) as cluster:
+    with AccessCluster(binary, is_remote=True) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         first, second = (cluster.start_host(has_listener=False).path for _ in range(2))

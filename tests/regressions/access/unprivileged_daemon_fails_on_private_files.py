@@ -15,15 +15,12 @@ import fcntl
 import os
 import time
 
-from access_harness import (
-    Cluster,
-    SetupError,
-    libc,
-    make_directory,
-    read_file,
-    run_as_user,
-    run_test,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import make_directory, read_file
+from harness.listener_cluster import run_test
+from harness.system_calls import libc
+from harness.users import run_as_user
+from harness.verdict import SetupError
 
 DAEMON_ID, JOB_ID, FILE_SIZE = 65534, 2001, 4096
 libc.mmap.restype = ctypes.c_void_p
@@ -94,7 +91,7 @@ def copy_grown_file(first, second, mode):
 
 def test(binary, is_control):
     directory_mode, file_mode = (0o755, 0o644) if is_control else (0o700, 0o600)
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         try:
             hosts = [cluster.start_host("--allow-other", has_listener=False) for _ in range(2)]

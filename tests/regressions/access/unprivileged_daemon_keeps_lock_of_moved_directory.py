@@ -7,7 +7,12 @@ import fcntl
 import os
 import threading
 
-from access_harness import Cluster, get_outcome, run_as_user, run_test, wait_until, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.users import run_as_user
+from harness.waiting import wait_until
 
 DAEMON_ID, ROUND_COUNT = 65534, 10
 
@@ -25,7 +30,7 @@ def try_lock(descriptor):
 def move_and_lock(first, second, is_control):
     for name in ("queued", "running", "temporary", "output"):
         os.mkdir(f"{first}/{name}")
-    write_file(f"{first}/temporary/file")
+    write_file(f"{first}/temporary/file", b"content")
     if not is_control:
         threading.Thread(target=rename_repeatedly, args=(first,), daemon=True).start()
     for index in range(ROUND_COUNT):
@@ -39,7 +44,7 @@ def move_and_lock(first, second, is_control):
 
 
 def test_handover(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         first, second = (cluster.start_host(has_listener=False).path for _ in range(2))

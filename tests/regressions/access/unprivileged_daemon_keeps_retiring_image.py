@@ -6,17 +6,12 @@ directory is unused. With --control, the daemon is root.
 import os
 import time
 
-from access_harness import (
-    Cluster,
-    check_call_result,
-    enter_private_mount_namespace,
-    get_outcome,
-    libc,
-    make_directory,
-    run_test,
-    wait_until,
-    write_file,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import make_directory, write_file
+from harness.listener_cluster import run_test
+from harness.mounts import enter_private_mount_namespace
+from harness.system_calls import check_call_result, get_outcome, libc
+from harness.waiting import wait_until
 
 DAEMON_ID = 65534
 MNT_DETACH = 2
@@ -27,14 +22,14 @@ DISTURBANCE_SECONDS = 7
 def use_new_mount():
     os.getcwd()
     check_call_result(libc.mount(b"job", b"tmp", b"tmpfs", 0, None))
-    write_file("tmp/output")
+    write_file("tmp/output", b"content")
     os.stat("tmp/output")
     check_call_result(libc.umount2(b"tmp", MNT_DETACH))
 
 
 def test_removal(binary, is_control):
     enter_private_mount_namespace()
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         root_host = cluster.start_host(has_listener=False)
         cluster.run_command("pin", make_directory(f"{root_host.path}/images"))
         source = make_directory(f"{cluster.directory}/source")

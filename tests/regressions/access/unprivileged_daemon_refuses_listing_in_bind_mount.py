@@ -8,22 +8,19 @@ import subprocess
 import sys
 import time
 
-from access_harness import (
-    Cluster,
-    enter_private_mount_namespace,
-    get_outcome,
-    make_directory,
-    run_in_child,
-    run_test,
-    switch_user,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import make_directory
+from harness.listener_cluster import run_test
+from harness.mounts import enter_private_mount_namespace
+from harness.system_calls import get_outcome
+from harness.users import run_in_child, switch_user
 
 DAEMON_ID = 65534
 CAPABILITIES = "dac_read_search,+sys_ptrace" if "--ptrace" in sys.argv else "dac_read_search"
 
 
 def test_listing(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
+    with AccessCluster(binary, is_remote=True) as cluster:
         root_host = cluster.start_host(has_listener=False)
         os.chmod(root_host.path, 0o777)
         cluster.stop_host(root_host)

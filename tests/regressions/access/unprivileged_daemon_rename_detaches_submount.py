@@ -6,7 +6,10 @@ the unmount. With --control, there is no tmpfs.
 import os
 import signal
 
-from access_harness import Cluster, check_call_result, get_outcome, libc, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import check_call_result, get_outcome, libc
 
 DAEMON_ID, RENAME_COUNT = 65534, 100
 MNT_DETACH = 2
@@ -26,7 +29,7 @@ def start_reader(mount):
 def check_refused_renames(mount):
     mount_point = f"{mount}/source/scratch"
     check_call_result(libc.mount(b"tmpfs", mount_point.encode(), b"tmpfs", 0, None))
-    write_file(f"{mount_point}/data")
+    write_file(f"{mount_point}/data", b"content")
     for rename_count in range(1, RENAME_COUNT + 1):
         outcome = get_outcome(lambda: os.rename(f"{mount}/source", f"{mount}/target"))
         if outcome != "EBUSY" or os.listdir(mount) != ["source"]:
@@ -38,7 +41,7 @@ def check_refused_renames(mount):
 
 
 def test_renames(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         cluster.use_daemon_user(DAEMON_ID)
         mount = cluster.start_host(
             "--allow-other", has_listener=False, capability="dac_read_search"

@@ -11,7 +11,11 @@ import subprocess
 import sys
 import time
 
-from access_harness import Cluster, SetupError, run_as_user, run_test, switch_user, wait_until
+from harness.access_cluster import AccessCluster
+from harness.listener_cluster import run_test
+from harness.users import run_as_user, switch_user
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 DAEMON_ID, TIMEOUT_SECONDS = 65534, 15
 
@@ -39,7 +43,7 @@ def start_store(path):
 
 
 def test_unmount(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         setup_host = cluster.start_host(has_listener=False)
         os.chmod(setup_host.path, 0o777)
         cluster.stop_host(setup_host)

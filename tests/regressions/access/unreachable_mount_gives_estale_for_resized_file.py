@@ -5,14 +5,10 @@ shortens a closed file. Expected: A reads the new content. With --control, A sta
 import os
 import subprocess
 
-from access_harness import (
-    Cluster,
-    deny_user_namespaces,
-    read_file,
-    run_as_user,
-    run_test,
-    write_file,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
+from harness.users import deny_user_namespaces, run_as_user
 
 DAEMON_ID = 65534
 
@@ -27,7 +23,7 @@ def read_after_truncation(first, second, is_control):
 
 
 def test_read(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         deny_user_namespaces()

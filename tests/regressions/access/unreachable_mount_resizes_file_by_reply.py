@@ -7,15 +7,11 @@ must give ESTALE, and the other files must stay usable. With --control, A stays 
 import os
 import subprocess
 
-from access_harness import (
-    Cluster,
-    deny_user_namespaces,
-    get_outcome,
-    read_file,
-    run_as_user,
-    run_test,
-    write_file,
-)
+from harness.access_cluster import AccessCluster
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import get_outcome
+from harness.users import deny_user_namespaces, run_as_user
 
 DAEMON_ID = 65534
 
@@ -37,7 +33,7 @@ def call_after_change(first, second, is_control):
 
 
 def test_calls(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         deny_user_namespaces()

@@ -6,8 +6,8 @@ import fcntl
 import functools
 import os
 
-from access_harness import run_test
-from permission_harness import check_case, does_call_succeed
+from harness.listener_cluster import run_test
+from permission_steps import check_case, does_call_succeed
 
 
 def lock_after_chmod(first, second):

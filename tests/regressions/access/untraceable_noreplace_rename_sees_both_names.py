@@ -9,7 +9,11 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from access_harness import Cluster, libc, run_as_user, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import write_file
+from harness.listener_cluster import run_test
+from harness.system_calls import libc
+from harness.users import run_as_user
 
 DAEMON_ID, FILE_COUNT = 65534, 1000
 AT_FDCWD, RENAME_NOREPLACE, PR_SET_DUMPABLE = -100, 1, 4
@@ -40,7 +44,7 @@ def find_wrong_errors(mount_points):
 
 
 def test_renames(binary, is_control):
-    with Cluster(binary) as cluster:
+    with AccessCluster(binary) as cluster:
         os.chmod(cluster.start_host(has_listener=False).path, 0o777)
         cluster.use_daemon_user(DAEMON_ID)
         first = cluster.start_host(has_listener=False).path

@@ -7,7 +7,10 @@ import os
 import shutil
 import threading
 
-from access_harness import Cluster, make_directory, run_as_user, run_test, write_file
+from harness.access_cluster import AccessCluster
+from harness.files import make_directory, write_file
+from harness.listener_cluster import run_test
+from harness.users import run_as_user
 
 USER_ID, ROUND_COUNT = 1234, 5
 OWNER = (USER_ID, USER_ID)
@@ -20,7 +23,7 @@ def move_repeatedly(home, stop_event):
 
 
 def test_prune(binary, is_control):
-    with Cluster(binary, size="1G") as cluster:
+    with AccessCluster(binary, size="1G") as cluster:
         cluster.binary = shutil.copy(binary, f"{cluster.directory}/poolfs")
         first, second = (
             cluster.start_host("--allow-other", has_listener=False).path for _ in range(2)
@@ -28,7 +31,7 @@ def test_prune(binary, is_control):
         make_directory(f"{first}/home", owner=OWNER if is_control else None)
         for name in ("user", "user/queued", "user/running", "user/queued/job"):
             make_directory(f"{first}/home/{name}", owner=OWNER)
-        run_as_user(USER_ID, lambda: write_file(f"{first}/home/user/notes"))
+        run_as_user(USER_ID, lambda: write_file(f"{first}/home/user/notes", b"content"))
         tree = make_directory(f"{first}/cache", owner=OWNER)
         cluster.run_command("cache", "create", tree, "--independent")
         make_directory(f"{tree}/objects", owner=OWNER)

@@ -2,13 +2,14 @@
 """Blocking write() and ftruncate() calls must succeed although the daemon may not trace the caller.
 
 A process opens a file on one host, changes its size on the other, and then writes or truncates at
-the old size. untraceable_harness.py describes the users and the options.
+the old size. untraceable_steps.py describes the users and the options.
 """
 import functools
 import os
 
-from access_harness import read_file, run_test, write_file
-from untraceable_harness import check_cases
+from harness.files import read_file, write_file
+from harness.listener_cluster import run_test
+from untraceable_steps import check_cases
 
 
 def open_beside_other_writer(first, second):

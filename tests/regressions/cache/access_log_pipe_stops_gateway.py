@@ -4,12 +4,14 @@ requests, and must exit with status 0 after SIGTERM."""
 import os
 import select
 
-from listener_harness import Cluster, run_test, start_gateway, wait_until
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.waiting import wait_until
+from cache_steps import start_gateway
 
 
 def run_scenario(binary, _):
     violations = []
-    with Cluster(binary, "64M") as cluster:
+    with ListenerCluster(binary, "64M") as cluster:
         for reader_state in ("closed", "stopped"):
             path = f"{cluster.directory}/{reader_state}"
             os.mkfifo(path)

@@ -8,7 +8,9 @@ and stall after the response headers. Expected: the daemon's anonymous memory gr
 import socket
 import time
 
-from cache_harness import MIB, Cluster, make_digest, run_test
+from harness.files import MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from cache_steps import make_digest
 
 CLIENT_COUNT = 16
 
@@ -19,7 +21,7 @@ def get_anonymous_size(process):
 
 
 def test(binary, is_control):
-    with Cluster(binary, "256M") as cluster:
+    with ListenerCluster(binary, "256M") as cluster:
         host = cluster.start_host()
         cluster.create_tree(f"{host.path}/cache")
         path = f"/cache/{'objects' if is_control else 'ac'}/{make_digest(0)}"

@@ -4,7 +4,10 @@ with their number."""
 import concurrent.futures
 import time
 
-from listener_harness import KIB, MIB, Cluster, SetupError, run_test, start_gateway
+from harness.files import KIB, MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from cache_steps import start_gateway
 
 CLIENT_COUNT = 24
 MAX_GROWTH = 400 * MIB
@@ -16,7 +19,7 @@ def read_anonymous_size(process):
 
 
 def run_scenario(binary, _):
-    with Cluster(binary, "256M", is_remote=True) as cluster:
+    with ListenerCluster(binary, "256M", is_remote=True) as cluster:
         cluster.run_command("cache", "create", "--pool", cluster.pool, "/cache")
         gateway = start_gateway(cluster)
         path = f"/cache/ac/{'1' * 64}"

@@ -7,20 +7,14 @@ MiB there for DIRECTORY cache/team/bazel. Expected: the tree shrinks to its budg
 """
 import os
 
-from cache_harness import (
-    KIB,
-    MIB,
-    Cluster,
-    make_digest,
-    measure_directory,
-    run_test,
-    wait_until,
-    write_file,
-)
+from harness.files import KIB, MIB, write_sized_file
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.waiting import wait_until
+from cache_steps import make_digest, measure_directory
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache", "--max-size", "16M")
         root = f"{tree}/team/bazel" + ("" if is_control else "/blake3")
@@ -28,7 +22,7 @@ def test(binary, is_control):
         for index in range(512):
             digest = make_digest(index)
             os.makedirs(f"{root}/cas/{digest[:2]}", exist_ok=True)
-            write_file(f"{root}/tmp/part", 128 * KIB)
+            write_sized_file(f"{root}/tmp/part", 128 * KIB)
             os.rename(f"{root}/tmp/part", f"{root}/cas/{digest[:2]}/{digest}")
         if wait_until(lambda: measure_directory(tree)[1] <= 20 * MIB, 15, 0.5):
             return []

@@ -7,15 +7,11 @@ returns to its budget, and `prune` removes every other entry. With --control, th
 import mmap
 import struct
 
-from cache_harness import (
-    MIB,
-    Cluster,
-    SetupError,
-    measure_directory,
-    run_test,
-    wait_until,
-    write_file,
-)
+from harness.files import MIB, write_sized_file
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
+from cache_steps import measure_directory
 
 DAMAGED_FILE_SIZE = 12345
 INODE_KIND = 0x11
@@ -36,16 +32,16 @@ def damage_inode(pool_file):
 
 
 def test(binary, is_control):
-    with Cluster(binary, "128M") as cluster:
+    with ListenerCluster(binary, "128M") as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache", "--independent", "--max-size", "16M")
-        write_file(f"{tree}/damaged", DAMAGED_FILE_SIZE)
+        write_sized_file(f"{tree}/damaged", DAMAGED_FILE_SIZE)
         cluster.stop_host(host)
         if not is_control:
             damage_inode(cluster.pool_file)
         tree = f"{cluster.start_host().path}/cache"
         for index in range(48):
-            write_file(f"{tree}/{index}", MIB)
+            write_sized_file(f"{tree}/{index}", MIB)
         if not wait_until(lambda: measure_directory(tree)[1] <= 16 * MIB, 30):
             return [f"{measure_directory(tree)[1] // MIB} MiB stay under a budget of 16 MiB"]
         result = cluster.run_command("prune", tree, "--max-size", "0", check=False)

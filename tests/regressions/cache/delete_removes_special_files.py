@@ -6,11 +6,11 @@ With --control, the method is GET.
 """
 import os
 
-from listener_harness import Cluster, run_test
+from harness.listener_cluster import ListenerCluster, run_test
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache")
         os.symlink("target", f"{tree}/link")

@@ -7,13 +7,13 @@ With --control, the line is "authority: x".
 """
 import socket
 
-from listener_harness import Cluster, run_test
+from harness.listener_cluster import ListenerCluster, run_test
 
 BODY = b"the new content of the object file, 48 bytes...."
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         cluster.create_tree(f"{host.path}/cache")
         host.send_request("PUT", "/cache/object", b"old")

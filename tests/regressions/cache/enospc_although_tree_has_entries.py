@@ -9,11 +9,13 @@ With --control, the tree has 150 other files.
 import os
 import time
 
-from cache_harness import MIB, Cluster, fill_pool, run_test
+from harness.files import MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from cache_steps import fill_pool
 
 
 def test(binary, is_control):
-    with Cluster(binary, "512M", ["--max-entries", "600K"]) as cluster:
+    with ListenerCluster(binary, "512M", ["--max-entries", "600K"]) as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache", "--max-size", "100%")
         for package in range(1 if is_control else 1000):

@@ -12,13 +12,15 @@ import signal
 import sys
 import time
 
-from listener_harness import Cluster, SetupError, run_test, wait_until
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 ENTRY_COUNT = 50_000
 
 
 def test(binary, is_control):
-    with Cluster(binary, "1G") as cluster:
+    with ListenerCluster(binary, "1G") as cluster:
         host, other_host = cluster.start_host(), cluster.start_host()
         tree = cluster.create_tree(f"{other_host.path}/cache", "--max-size", "500M")
         connection = http.client.HTTPConnection("127.0.0.1", other_host.port, timeout=30)

@@ -9,13 +9,15 @@ import http.client
 import os
 import time
 
-from cache_harness import KIB, Cluster, fill_pool, run_test
+from harness.files import KIB
+from harness.listener_cluster import ListenerCluster, run_test
+from cache_steps import fill_pool
 
 ROUND_COUNT = 100
 
 
 def test(binary, is_control):
-    with Cluster(binary, size="64M", is_remote=True) as cluster:
+    with ListenerCluster(binary, size="64M", is_remote=True) as cluster:
         put_host, other_host = cluster.start_host(), cluster.start_host()
         tree = cluster.create_tree(f"{other_host.path}/cache")
         if not is_control:

@@ -7,11 +7,13 @@ With --control, the same size is written with write().
 import os
 import time
 
-from cache_harness import KIB, MIB, Cluster, measure_directory, publish_entry, run_test, write_file
+from harness.files import KIB, MIB, write_sized_file
+from harness.listener_cluster import ListenerCluster, run_test
+from cache_steps import measure_directory, publish_entry
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache", "--max-size", "100%")
         status = os.statvfs(tree)
@@ -22,7 +24,7 @@ def test(binary, is_control):
         size = capacity // 5
         try:
             if is_control:
-                write_file(f"{tree}/output", size)
+                write_sized_file(f"{tree}/output", size)
             else:
                 with open(f"{tree}/output", "wb") as output:
                     os.posix_fallocate(output.fileno(), 0, size)

@@ -8,26 +8,19 @@ the tree has at most 20 MiB. With --control, the log is created after `cache cre
 import os
 import time
 
-from listener_harness import (
-    KIB,
-    MIB,
-    Cluster,
-    append_until_error,
-    get_tree_size,
-    measure_directory,
-    run_test,
-    wait_until,
-    write_file,
-)
+from harness.files import KIB, MIB, write_sized_file
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.waiting import wait_until
+from cache_steps import append_until_error, get_tree_size, measure_directory
 
 
 def test(binary, is_control):
-    with Cluster(binary, "512M") as cluster:
+    with ListenerCluster(binary, "512M") as cluster:
         host = cluster.start_host()
         tree = f"{host.path}/cache"
         os.mkdir(tree)
         if not is_control:
-            write_file(f"{tree}/log", 10)
+            write_sized_file(f"{tree}/log", 10)
         cluster.create_tree(tree, "--max-size", "16M")
         descriptor = os.open(f"{tree}/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         print("size and errno of the log:", append_until_error(descriptor, 100 * MIB))

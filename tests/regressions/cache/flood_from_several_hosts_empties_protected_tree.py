@@ -10,13 +10,16 @@ import http.client
 import threading
 import time
 
-from listener_harness import KIB, Cluster, SetupError, fill_pool, measure_directory, run_test
+from harness.files import KIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from cache_steps import fill_pool, measure_directory
 
 ENTRY_SIZE = 256 * KIB
 
 
 def measure_kept_share(binary, host_count, writer_count):
-    with Cluster(binary, "1G") as cluster:
+    with ListenerCluster(binary, "1G") as cluster:
         hosts = [cluster.start_host() for _ in range(host_count)]
         tree = cluster.create_tree(f"{hosts[0].path}/first", "--max-size", "100%")
         cluster.create_tree(f"{hosts[0].path}/second", "--max-size", "100%")

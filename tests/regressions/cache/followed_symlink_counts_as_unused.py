@@ -9,11 +9,11 @@ followed on a host that has never followed it, and each read opens the entry aga
 import os
 import time
 
-from listener_harness import Cluster, run_test
+from harness.listener_cluster import ListenerCluster, run_test
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host, other_host = cluster.start_host(), cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache", "--independent")
         host.send_request("PUT", "/cache/entry", b"content")

@@ -8,17 +8,18 @@ import http.client
 import os
 import time
 
-from cache_harness import MIB, Cluster, run_test, write_file
+from harness.files import MIB, write_sized_file
+from harness.listener_cluster import ListenerCluster, run_test
 
 SIZE = 48 * MIB
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache")
-        write_file(f"{tree}/object", SIZE)
-        write_file(f"{tree}/replacement", 1)
+        write_sized_file(f"{tree}/object", SIZE)
+        write_sized_file(f"{tree}/replacement", 1)
         connection = http.client.HTTPConnection("127.0.0.1", host.port, timeout=30)
         connection.request("GET", "/cache/object")
         response = connection.getresponse()

@@ -12,7 +12,9 @@ import itertools
 import os
 import time
 
-from listener_harness import KIB, Cluster, SetupError, run_test
+from harness.files import KIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
 
 
 def generate_objects(second_directory):
@@ -46,7 +48,7 @@ def store_objects(repository, contents):
 
 def test(binary, is_control):
     contents = generate_objects("ad" if is_control else "ac")
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         cluster.create_tree(f"{host.path}/cache", "--max-size", "4M")
         paths = {

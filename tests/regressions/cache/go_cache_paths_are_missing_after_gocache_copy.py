@@ -9,13 +9,14 @@ import os
 import shutil
 import subprocess
 
-from cache_harness import Cluster, SetupError, run_test
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
 
 GO = os.environ.get("GO", "go")  # Version 1.24 or later.
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         cluster.create_tree(f"{host.path}/cache")
         home = f"{cluster.directory}/home"

@@ -6,24 +6,19 @@ to its budget, and `prune --max-size 0` empties it. With --control, they are nam
 """
 import os
 
-from cache_harness import (
-    MIB,
-    Cluster,
-    make_digest,
-    measure_directory,
-    run_test,
-    wait_until,
-    write_file,
-)
+from harness.files import MIB, write_sized_file
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.waiting import wait_until
+from cache_steps import make_digest, measure_directory
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         tree = cluster.create_tree(f"{cluster.start_host().path}/cache", "--max-size", "8M")
         for digest in map(make_digest, range(32)):
             path = f"{tree}/go/{digest[:2]}/{digest}-d" + ("" if is_control else "/stringer")
             os.makedirs(os.path.dirname(path), exist_ok=True)
-            write_file(path, MIB)
+            write_sized_file(path, MIB)
         if not wait_until(lambda: measure_directory(tree)[1] <= 8 * MIB, 30):
             return [f"{measure_directory(tree)[1] // MIB} MiB stay under a budget of 8 MiB"]
         result = cluster.run_command("prune", tree, "--max-size", "0", check=False)

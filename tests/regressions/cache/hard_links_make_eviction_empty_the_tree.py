@@ -10,13 +10,15 @@ import os
 import shutil
 import time
 
-from cache_harness import KIB, MIB, Cluster, measure_directory, publish_entry, run_test
+from harness.files import KIB, MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from cache_steps import measure_directory, publish_entry
 
 BUDGET = 64 * MIB
 
 
 def test(binary, is_control):
-    with Cluster(binary, "1G") as cluster:
+    with ListenerCluster(binary, "1G") as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache", "--max-size", "64M")
         os.mkdir(f"{host.path}/build")

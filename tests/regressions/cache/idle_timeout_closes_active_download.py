@@ -5,13 +5,16 @@ import http.client
 import socket
 import time
 
-from listener_harness import KIB, MIB, Cluster, SetupError, run_test, start_gateway
+from harness.files import KIB, MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from cache_steps import start_gateway
 
 IDLE_TIMEOUT = 5
 
 
 def run_scenario(binary, _):
-    with Cluster(binary, "128M") as cluster:
+    with ListenerCluster(binary, "128M") as cluster:
         cluster.run_command("cache", "create", "--pool", cluster.pool, "/cache")
         gateway = start_gateway(cluster, "--http-idle-timeout", f"{IDLE_TIMEOUT}s")
         if gateway.send_request("PUT", "/cache/object", bytes(20 * MIB))[0] != 201:

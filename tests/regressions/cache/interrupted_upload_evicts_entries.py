@@ -6,13 +6,16 @@ disconnects. Expected: nine tenths of the entries remain. With --control it send
 """
 import os
 
-from listener_harness import KIB, MIB, Cluster, SetupError, begin_upload, run_test
+from harness.files import KIB, MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from cache_steps import begin_upload
 
 ENTRY_COUNT, UPLOAD_SIZE = 440, 40 * MIB
 
 
 def test_upload(binary, is_control):
-    with Cluster(binary, "128M") as cluster:
+    with ListenerCluster(binary, "128M") as cluster:
         host = cluster.start_host()
         cluster.create_tree(f"{host.path}/cache", "--max-size", "100%")
         content = os.urandom(256 * KIB)

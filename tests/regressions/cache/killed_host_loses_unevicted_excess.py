@@ -8,20 +8,14 @@ Expected: after 15 s, the tree has at most 20 MiB. With --control, host 0 gets S
 import os
 import time
 
-from listener_harness import (
-    KIB,
-    MIB,
-    Cluster,
-    get_tree_size,
-    make_digest,
-    measure_directory,
-    run_test,
-    wait_until,
-)
+from harness.files import KIB, MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.waiting import wait_until
+from cache_steps import get_tree_size, make_digest, measure_directory
 
 
 def test(binary, is_control):
-    with Cluster(binary, "512M", ["--lease", "2s"]) as cluster:
+    with ListenerCluster(binary, "512M", ["--lease", "2s"]) as cluster:
         host, survivor = cluster.start_host(), cluster.start_host()
         tree = cluster.create_tree(f"{survivor.path}/cache", "--max-size", "16M")
         os.mkdir(f"{tree}/cas")

@@ -7,26 +7,20 @@ most 20 MiB. With --control, the tool uses rename().
 """
 import os
 
-from listener_harness import (
-    MIB,
-    Cluster,
-    get_tree_size,
-    make_digest,
-    measure_directory,
-    run_test,
-    wait_until,
-    write_file,
-)
+from harness.files import MIB, write_sized_file
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.waiting import wait_until
+from cache_steps import get_tree_size, make_digest, measure_directory
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache", "--max-size", "16M")
         os.mkdir(f"{tree}/cas")
         scratch_path = f"{host.path}/scratch"
         for index in range(128):
-            write_file(scratch_path, MIB)
+            write_sized_file(scratch_path, MIB)
             if is_control:
                 os.rename(scratch_path, f"{tree}/cas/{make_digest(index)}")
             else:

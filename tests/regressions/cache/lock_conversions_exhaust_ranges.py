@@ -7,11 +7,11 @@ With --control, all requests use one descriptor.
 """
 import fcntl
 
-from cache_harness import Cluster, run_test
+from harness.listener_cluster import ListenerCluster, run_test
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         path = f"{cluster.start_host().path}/database"
         with open(path, "w+b") as first_file, open(path, "r+b") as second_file:
             fcntl.lockf(first_file, fcntl.LOCK_SH)

@@ -11,7 +11,10 @@ import random
 import signal
 import time
 
-from listener_harness import Cluster, make_digest, run_test, wait_until, write_file
+from harness.files import write_sized_file
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.waiting import wait_until
+from cache_steps import make_digest
 
 FILE_COUNT = 2500
 
@@ -28,7 +31,7 @@ def is_stopped(process):
 
 
 def test(binary, is_control):
-    with Cluster(binary, "1G") as cluster:
+    with ListenerCluster(binary, "1G") as cluster:
         evicting_host, host = cluster.start_host(), cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache")
         source, target = f"{tree}/cas", f"{tree}/saved"
@@ -37,7 +40,7 @@ def test(binary, is_control):
         name_count = pause_count = 0
         while time.monotonic() < deadline:
             for _ in range(FILE_COUNT - len(os.listdir(source))):
-                write_file(f"{source}/{make_digest(name_count)}", 1)
+                write_sized_file(f"{source}/{make_digest(name_count)}", 1)
                 name_count += 1
             time.sleep(0.1)
             version = os.stat(source).st_mtime_ns

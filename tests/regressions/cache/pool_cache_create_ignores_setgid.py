@@ -5,13 +5,13 @@
 """
 import os
 
-from listener_harness import Cluster, run_test
+from harness.listener_cluster import ListenerCluster, run_test
 
 GROUP_ID = 77
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         parent = f"{cluster.start_host().path}/team"
         os.mkdir(parent)
         os.chown(parent, 0, GROUP_ID)

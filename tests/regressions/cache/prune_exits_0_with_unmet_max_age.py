@@ -7,11 +7,11 @@ must keep it. Expected: exit status 1, as with an unmet --max-size. With --contr
 import os
 import time
 
-from listener_harness import Cluster, run_test
+from harness.listener_cluster import ListenerCluster, run_test
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache")
         host.send_request("PUT", "/cache/entry", b"content")

@@ -7,7 +7,8 @@ which that user fills by PUT. After `prune --max-size 0`, the user PUTs again. E
 """
 import os
 
-from listener_harness import Cluster, SetupError, run_test
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
 
 NOBODY = 65534
 
@@ -29,7 +30,7 @@ def put_as_nobody(host, path):
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host("--allow-other")
         tree = cluster.create_tree(f"{host.path}/cache")
         os.chmod(tree, 0o755 if is_control else 0o775)

@@ -8,13 +8,14 @@ With --control, `prune` starts 2 s after the last response.
 import os
 import time
 
-from listener_harness import Cluster, SetupError, run_test
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
 
 ENTRY_COUNT = 200
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host, pruning_host = cluster.start_host(), cluster.start_host()
         tree = cluster.create_tree(f"{pruning_host.path}/cache")
         for prefix in ("", "unused"):

@@ -9,19 +9,23 @@ With --control, the directory moves before `prune` starts.
 import os
 import subprocess
 
-from listener_harness import Cluster, SetupError, make_digest, run_test, wait_until, write_file
+from harness.files import write_sized_file
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
+from cache_steps import make_digest
 
 FILE_COUNT = 30_000
 
 
 def test(binary, is_control):
-    with Cluster(binary, "1G") as cluster:
+    with ListenerCluster(binary, "1G") as cluster:
         host, other_host = cluster.start_host(), cluster.start_host()
         source, target = f"{other_host.path}/cache/cas", f"{other_host.path}/archive/saved"
         os.makedirs(source)
         os.mkdir(f"{other_host.path}/archive")
         for index in range(FILE_COUNT):
-            write_file(f"{source}/{make_digest(index)}", 1)
+            write_sized_file(f"{source}/{make_digest(index)}", 1)
         if is_control:
             os.rename(source, target)
         pruner = subprocess.Popen([binary, "prune", f"{host.path}/cache", "--max-size", "0"])

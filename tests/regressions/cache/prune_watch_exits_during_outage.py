@@ -7,7 +7,10 @@ the pruner still runs, and removes a new entry. With --control, there is no outa
 import os
 import time
 
-from cache_harness import Cluster, SetupError, publish_entry, run_test, wait_until
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
+from cache_steps import publish_entry
 
 
 def can_list(path):
@@ -19,7 +22,7 @@ def can_list(path):
 
 
 def test(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
+    with ListenerCluster(binary, is_remote=True) as cluster:
         tree = cluster.create_tree(f"{cluster.start_host().path}/cache")
         pruner = cluster.start_process(
             "prune", "prune", tree, "--max-size", "0", "--watch", "--interval", "100ms"

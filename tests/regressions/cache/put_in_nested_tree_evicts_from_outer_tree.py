@@ -10,14 +10,16 @@ With --control, the two trees are siblings.
 import os
 import time
 
-from cache_harness import KIB, Cluster, fill_pool, publish_entry, run_test
+from harness.files import KIB
+from harness.listener_cluster import ListenerCluster, run_test
+from cache_steps import fill_pool, publish_entry
 
 ENTRY_COUNT = 256
 BODY = b"b" * (512 * KIB)
 
 
 def check_flood(binary, inner):
-    with Cluster(binary, "256M") as cluster:
+    with ListenerCluster(binary, "256M") as cluster:
         host = cluster.start_host()
         cluster.create_tree(host.path + inner)
         outer = cluster.create_tree(f"{host.path}/outer", "--max-size", "32M")
@@ -38,7 +40,7 @@ def check_flood(binary, inner):
 
 
 def check_refusal(binary, inner):
-    with Cluster(binary, "256M") as cluster:
+    with ListenerCluster(binary, "256M") as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(host.path + inner, "--max-size", "32M")
         cluster.create_tree(f"{host.path}/outer")

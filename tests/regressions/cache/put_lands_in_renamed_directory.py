@@ -14,13 +14,14 @@ import sys
 import threading
 import time
 
-from listener_harness import MIB, Cluster, run_test
+from harness.files import MIB
+from harness.listener_cluster import ListenerCluster, run_test
 
 BODY = b"x" * (2 * MIB)
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host, other_host = cluster.start_host(), cluster.start_host()
         tree = cluster.create_tree(f"{other_host.path}/cache")
         deadline = time.monotonic() + (10 if is_control else 40)

@@ -12,7 +12,9 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from listener_harness import KIB, MIB, Cluster, SetupError, run_test
+from harness.files import KIB, MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
 
 CLIENT_COUNT = 24
 PART_COUNT = 20
@@ -28,7 +30,7 @@ def fill_cache(host):
 
 
 def check_race(binary, host_count, has_wrong_body):
-    with Cluster(binary, "512M") as cluster:
+    with ListenerCluster(binary, "512M") as cluster:
         hosts = [cluster.start_host() for _ in range(host_count)]
         cluster.create_tree(f"{hosts[0].path}/cache", "--max-size", "100%")
         fill_cache(hosts[0])

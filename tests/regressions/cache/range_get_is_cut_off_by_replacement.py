@@ -6,12 +6,13 @@ Nobody writes to the file, or changes its mode or owner. --control sends no Rang
 import http.client
 import os
 
-from listener_harness import MIB, Cluster, run_test
+from harness.files import MIB
+from harness.listener_cluster import ListenerCluster, run_test
 
 
 def test(binary, is_control):
     violations = []
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache")
         content = os.urandom(40 * MIB)

@@ -9,11 +9,12 @@ import http.client
 import os
 import time
 
-from listener_harness import MIB, Cluster, run_test
+from harness.files import MIB
+from harness.listener_cluster import ListenerCluster, run_test
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host, other_host = cluster.start_host(), cluster.start_host()
         cluster.create_tree(f"{host.path}/cache")
         path, content = f"{other_host.path}/cache/object", os.urandom(60 * MIB)

@@ -8,13 +8,15 @@ Expected: prune removes no entry for the upload. --control uploads one byte more
 import os
 import time
 
-from listener_harness import KIB, MIB, Cluster, SetupError, run_test
+from harness.files import KIB, MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
 
 SIZE = 120 * MIB
 
 
 def test(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         host = cluster.start_host()
         tree = cluster.create_tree(f"{host.path}/cache")
         entry_count = 0

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Gateways use all of --max-hosts. `token revoke` must still revoke a token and no other, and
 report an unknown name. --control leaves one host record free."""
-from listener_harness import Cluster, run_test, start_gateway
+from harness.listener_cluster import ListenerCluster, run_test
+from cache_steps import start_gateway
 
 
 def run_scenario(binary, is_control):
-    with Cluster(binary, "128M", ["--max-hosts", "2"]) as cluster:
+    with ListenerCluster(binary, "128M", ["--max-hosts", "2"]) as cluster:
         cluster.run_command("cache", "create", "--pool", cluster.pool, "/cache")
         tokens = [
             cluster.run_command(

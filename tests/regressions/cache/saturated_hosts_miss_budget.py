@@ -6,7 +6,11 @@ After the load, they evict the tree to far below its budget.
 """
 import time
 
-from cache_harness import MIB, Cluster, SetupError, measure_directory, run_test, wait_until
+from harness.files import MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
+from cache_steps import measure_directory
 
 HOST_COUNT, CLIENTS_PER_HOST = 4, 128
 BUDGET_BYTES = 64 * MIB
@@ -22,7 +26,7 @@ def get_used_bytes(status):
 
 
 def check_budget(binary, is_control):
-    with Cluster(binary, size="2G", is_remote=True) as cluster:
+    with ListenerCluster(binary, size="2G", is_remote=True) as cluster:
         hosts = [cluster.start_host() for _ in range(HOST_COUNT)]
         tree = f"{hosts[0].path}/cache"
         cluster.create_tree(tree, "--independent", "--max-size", str(BUDGET_BYTES))

@@ -8,12 +8,15 @@ Expected: both commands remove that entry. --control omits the stalled PUT.
 import os
 import time
 
-from listener_harness import MIB, Cluster, SetupError, begin_upload, run_test, start_gateway
+from harness.files import MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from harness.verdict import SetupError
+from cache_steps import begin_upload, start_gateway
 
 
 def test(binary, is_control):
     violations = []
-    with Cluster(binary) as cluster:
+    with ListenerCluster(binary) as cluster:
         mount = cluster.start_host()
         tree = cluster.create_tree(f"{mount.path}/cache")
         first_host = start_gateway(cluster, host_name="build1")

@@ -10,13 +10,15 @@ import errno
 import os
 import time
 
-from cache_harness import KIB, MIB, Cluster, append_until_error, publish_entry, run_test
+from harness.files import KIB, MIB
+from harness.listener_cluster import ListenerCluster, run_test
+from cache_steps import append_until_error, publish_entry
 
 ENTRY_COUNT = 256
 
 
 def test(binary, is_control):
-    with Cluster(binary, "256M") as cluster:
+    with ListenerCluster(binary, "256M") as cluster:
         host = cluster.start_host()
         trees = [
             cluster.create_tree(f"{host.path}/{name}", "--max-size", "32M")

@@ -11,7 +11,9 @@ import os
 import signal
 import time
 
-from connectors_harness import Cluster, SetupError, run_test
+from harness.client_cluster import ClientCluster
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 ROUND_COUNT = 10
 OLD_BODY = b"old" * 10_000
@@ -39,8 +41,8 @@ def send_headers(host, method, path):
 
 
 def put_after_killed_client(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary, is_remote=True) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache")
         counts = collections.Counter()
         for method in ("PUT", "DELETE"):

@@ -8,23 +8,27 @@ Needs Go 1.24 or later in $GO or $PATH.
 """
 import subprocess
 
-from connectors_harness import Cluster, find_go, run_test, write_file
+from harness.client_cluster import ClientCluster, find_go
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 ROUND_COUNT = 10
 
 
 def check_commands(binary, is_control):
     go = find_go()
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache", "--max-size", "100%")
         source = f"{cluster.directory}/source"
         environment = cluster.make_go_environment(host, "first")
-        write_file(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
+        write_with_parents(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
         errors = []
         for round_index in range(ROUND_COUNT):
             for index in range(300):
-                write_file(f"{source}/p{index}/p.go", f"package p // Round {round_index}.\n")
+                write_with_parents(
+                    f"{source}/p{index}/p.go", f"package p // Round {round_index}.\n"
+                )
             commands = []
             for index in range(2):
                 with open(f"{cluster.directory}/errors{index}", "w") as error_file:

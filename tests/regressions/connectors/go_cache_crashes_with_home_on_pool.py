@@ -11,7 +11,9 @@ import json
 import signal
 import subprocess
 
-from connectors_harness import Cluster, find_go, run_test, write_file
+from harness.client_cluster import ClientCluster, find_go
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 
 def start_long_command(environment):
@@ -33,13 +35,13 @@ def start_long_command(environment):
 
 def check_commands(binary, is_control):
     go = find_go()
-    with Cluster(binary) as cluster:
-        hosts = [cluster.add_host() for _ in range(3)]
+    with ClientCluster(binary) as cluster:
+        hosts = [cluster.start_host() for _ in range(3)]
         cluster.run_command("cache", "create", f"{hosts[0].path}/cache")
         source = f"{cluster.directory}/source"
-        write_file(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
+        write_with_parents(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
         # Go's own telemetry counters are in a shared mapping.
-        write_file(f"{hosts[0].path}/home/.config/go/telemetry/mode", "off")
+        write_with_parents(f"{hosts[0].path}/home/.config/go/telemetry/mode", "off")
         environments = [
             cluster.make_go_environment(host, str(index), "--max-local-size 1M")
             for index, host in enumerate(hosts)
@@ -51,7 +53,9 @@ def check_commands(binary, is_control):
         hosts[0].process.send_signal(signal.SIGSTOP)
         for round_index in range(5):
             for index in range(50):
-                write_file(f"{source}/p{index}/p.go", f"package p // Round {round_index}.\n")
+                write_with_parents(
+                    f"{source}/p{index}/p.go", f"package p // Round {round_index}.\n"
+                )
             commands = [
                 subprocess.Popen(
                     [go, "list", "-compiled", "./..."],

@@ -8,7 +8,11 @@ import os
 import signal
 import subprocess
 
-from connectors_harness import Cluster, SetupError, find_go, run_test, wait_until, write_file
+from harness.client_cluster import ClientCluster, find_go
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 SOURCE = """package main
 
@@ -52,10 +56,10 @@ def interrupt_command(cluster, environment, name):
 
 
 def compare_commands(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache")
-        write_file(f"{cluster.directory}/source/main.go", SOURCE)
+        write_with_parents(f"{cluster.directory}/source/main.go", SOURCE)
         expected = interrupt_command(cluster, cluster.make_go_environment(None, "a"), "expected")
         environment = cluster.make_go_environment(None if is_control else host, "a")
         actual = interrupt_command(cluster, environment, "actual")

@@ -11,17 +11,20 @@ import json
 import os
 import subprocess
 
-from connectors_harness import Cluster, SetupError, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 
 def store_entry(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ClientCluster(binary) as cluster:
         token_path = f"{cluster.directory}/token"
         encode_token = base64.b64encode if is_control else base64.encodebytes
-        write_file(token_path, encode_token(os.urandom(64)))
+        write_with_parents(token_path, encode_token(os.urandom(64)))
         os.chmod(token_path, 0o600)
         try:
-            host = cluster.add_host("--http-token-file", token_path)
+            host = cluster.start_host("--http-token-file", token_path)
         except SetupError as error:
             if not is_control and "token" in str(error):
                 return []

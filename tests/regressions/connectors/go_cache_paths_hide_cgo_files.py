@@ -12,24 +12,27 @@ import os
 import shutil
 import subprocess
 
-from connectors_harness import Cluster, SetupError, find_go, run_test, write_file
+from harness.client_cluster import ClientCluster, find_go
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 
 def check_paths(binary, is_control):
     go = find_go()
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache", "--max-size", "100%")
         source = f"{cluster.directory}/source"
-        write_file(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
-        write_file(
+        write_with_parents(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
+        write_with_parents(
             f"{source}/native/native.go",
             (
                 "package native\n\n// int get_one(void) { return 1; }\n"
                 'import "C"\n\nfunc GetOne() int { return int(C.get_one()) }\n'
             ),
         )
-        write_file(
+        write_with_parents(
             f"{source}/main.go",
             (
                 'package main\n\nimport "example.test/m/native"\n\n'

@@ -5,12 +5,14 @@ One host stores a wrong output, and two others download it. After the prune, the
 must have a miss, as must a new host. The second must get the output that is stored afterwards.
 The control leaves out the downloads before the prune.
 """
-from cache_program_harness import CacheProgram
-from connectors_harness import Cluster, SetupError, run_test
+from harness.client_cluster import ClientCluster
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from cache_program_steps import CacheProgram
 
 
 def check_prune(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ClientCluster(binary) as cluster:
         program = CacheProgram(cluster)
         program.put_output("faulty", b"poisoned")
         if not is_control and {program.get_output("first"), program.get_output("second")} != {

@@ -11,19 +11,21 @@ import mmap
 import os
 import subprocess
 
-from cache_program_harness import ACTION_ID, CacheProgram
-from connectors_harness import Cluster, SetupError, run_test
+from harness.client_cluster import ClientCluster
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from cache_program_steps import ACTION_ID, CacheProgram
 
 
 def check_replacement(binary, is_control):
-    with Cluster(binary) as cluster:
+    with ClientCluster(binary) as cluster:
         program, content = CacheProgram(cluster), os.urandom(20000)
         program.put_output("first", content)
         with open(cluster.pool_file, "r+b") as file, mmap.mmap(file.fileno(), 0) as pool:
             if (offset := pool.find(content[100:132])) < 0:
                 raise SetupError("the pool does not hold the output")
             pool[offset] ^= not is_control
-        program.host = cluster.add_host()
+        program.host = cluster.start_host()
         process = subprocess.Popen(
             [
                 binary,

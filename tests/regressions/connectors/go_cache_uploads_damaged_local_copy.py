@@ -9,7 +9,10 @@ The control leaves the local copy intact. Needs Go 1.24 or later in $GO or $PATH
 import os
 import subprocess
 
-from connectors_harness import Cluster, SetupError, find_go, run_test, write_file
+from harness.client_cluster import ClientCluster, find_go
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 TEXT = b"text-of-the-library-0000"
 
@@ -30,19 +33,19 @@ def damage_local_copy(directory):
 
 def check_output(binary, is_control):
     go = find_go()
-    with Cluster(binary) as cluster:
-        hosts = [cluster.add_host(), cluster.add_host()]
+    with ClientCluster(binary) as cluster:
+        hosts = [cluster.start_host(), cluster.start_host()]
         cluster.run_command("cache", "create", f"{hosts[0].path}/cache", "--max-size", "100%")
         source = f"{cluster.directory}/source"
-        write_file(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
-        write_file(
+        write_with_parents(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
+        write_with_parents(
             f"{source}/library/library.go",
             (
                 "package library\n\n//go:noinline\n"
                 f'func GetText() string {{ return "{TEXT.decode()}" }}\n'
             ),
         )
-        write_file(
+        write_with_parents(
             f"{source}/main.go",
             (
                 'package main\n\nimport "example.test/m/library"\n\n'

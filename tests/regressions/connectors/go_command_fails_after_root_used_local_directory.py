@@ -7,14 +7,16 @@ import os
 import shutil
 import subprocess
 
-from connectors_harness import Cluster, SetupError, find_go, run_test
+from harness.client_cluster import ClientCluster, find_go
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 NOBODY_ID = 65534
 
 
 def build_after_root(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host("--allow-other")
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host("--allow-other")
         cluster.run_command("cache", "create", f"{host.path}/cache")
         os.chown(f"{host.path}/cache", 0, NOBODY_ID)
         os.chmod(f"{host.path}/cache", 0o2775)

@@ -8,7 +8,9 @@ Needs Go 1.24 or later in $GO or $PATH.
 import resource
 import subprocess
 
-from connectors_harness import Cluster, SetupError, find_go, run_test
+from harness.client_cluster import ClientCluster, find_go
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 ARGUMENTS = ["list", "-deps", "-test", "std", "cmd"]
 
@@ -20,8 +22,8 @@ def check_command(binary, is_control):
         if not is_control:
             resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
 
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache", "--max-size", "100%")
         local, shared = (
             subprocess.run(

@@ -8,7 +8,11 @@ do with a local GOCACHE. The control uses only GOCACHE. Needs Go 1.24 or later i
 import os
 import subprocess
 
-from connectors_harness import Cluster, SetupError, find_go, run_test, wait_until, write_file
+from harness.client_cluster import ClientCluster, find_go
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 TOOL_WRAPPER = """#!/bin/sh
 case "$1 $2" in
@@ -21,22 +25,22 @@ exec "$@"
 
 def check_builds(binary, is_control):
     go = find_go()
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache", "--max-size", "100%")
         source = f"{cluster.directory}/source"
-        write_file(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
-        write_file(
+        write_with_parents(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
+        write_with_parents(
             f"{source}/library/library.go", "package library\n\nfunc GetOne() int { return 1 }\n"
         )
-        write_file(
+        write_with_parents(
             f"{source}/main.go",
             (
                 'package main\n\nimport "example.test/m/library"\n\n'
                 "func main() { println(library.GetOne()) }\n"
             ),
         )
-        write_file(f"{source}/wrapper", TOOL_WRAPPER)
+        write_with_parents(f"{source}/wrapper", TOOL_WRAPPER)
         options = {
             "env": cluster.make_go_environment(None if is_control else host, "first"),
             "cwd": source,
@@ -55,7 +59,7 @@ def check_builds(binary, is_control):
                 [go, "build", "-x", "-o", "library.a", "./library"], timeout=20, **options
             )
             print(library_build.stdout)
-            write_file(f"{source}/resume", "")
+            write_with_parents(f"{source}/resume", "")
             output = program_build.communicate(timeout=20)[0]
         finally:
             program_build.kill()

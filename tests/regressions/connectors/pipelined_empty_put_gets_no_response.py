@@ -6,12 +6,13 @@ import contextlib
 import re
 import socket
 
-from connectors_harness import Cluster, run_test
+from harness.client_cluster import ClientCluster
+from harness.listener_cluster import run_test
 
 
 def check_pipeline(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache")
         headers = "Host: localhost\r\nContent-Length: 0\r\n"
         headers += "" if is_control else "Expect: 100-continue\r\n"

@@ -7,21 +7,18 @@ import re
 import socket
 import time
 
-from connectors_harness import Cluster, SetupError, run_test, write_file
-from remote_client_harness import (
-    ADDRESS,
-    TOKEN,
-    create_namespaces,
-    enter_namespace,
-    send_request,
-)
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from remote_client_steps import ADDRESS, TOKEN, create_namespaces, enter_namespace, send_request
 
 
 def check_pipeline(binary, is_control):
     local, remote = create_namespaces()
-    with Cluster(binary) as cluster:
-        write_file(f"{cluster.directory}/token", TOKEN)
-        host = cluster.add_host(
+    with ClientCluster(binary) as cluster:
+        write_with_parents(f"{cluster.directory}/token", TOKEN)
+        host = cluster.start_host(
             "--http-token-file", f"{cluster.directory}/token", "--http-user", "0", address=ADDRESS
         )
         cluster.run_command("cache", "create", f"{host.path}/cache")

@@ -6,7 +6,9 @@ The control sends the refused PUT to a directory that exists.
 import http.client
 import os
 
-from connectors_harness import Cluster, SetupError, run_test
+from harness.client_cluster import ClientCluster
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 
 def put_object(host, path):
@@ -18,8 +20,8 @@ def put_object(host, path):
 
 
 def put_into_full_pool(binary, is_control):
-    with Cluster(binary, size="64M") as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary, size="64M") as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache")
         if not any(put_object(host, f"/cache/old/{index}") == 507 for index in range(100)):
             raise SetupError("the pool is not full after 100 MiB")

@@ -10,12 +10,16 @@ import os
 import socket
 import subprocess
 
-from connectors_harness import Cluster, SetupError, is_mounted, run_test, wait_until
+from harness.client_cluster import ClientCluster
+from harness.listener_cluster import run_test
+from harness.mounts import is_mounted
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 
 def restart_successor(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache")
         bind_path = f"{cluster.directory}/container"
         os.mkdir(bind_path)
@@ -26,7 +30,7 @@ def restart_successor(binary, is_control):
                     ["mount", "--bind", "--make-private", host.path, bind_path], check=True
                 )
             host.process = cluster.start_process(
-                f"{host.path}.log",
+                host.name,
                 "mount",
                 "--replace",
                 cluster.pool,
@@ -54,7 +58,7 @@ def restart_successor(binary, is_control):
                 pass
             connection.close()
             try:
-                cluster.start_host(host)
+                cluster.mount_host(host)
             except SetupError as error:
                 violations.append(f"the restart fails: {str(error).splitlines()[-1]}")
             return violations

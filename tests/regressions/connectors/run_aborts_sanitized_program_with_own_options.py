@@ -5,13 +5,15 @@ The control runs the same shell command without `poolfs run`.
 """
 import subprocess
 
-from connectors_harness import Cluster, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 
 def run_sanitized_program(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
-        write_file(f"{host.path}/test.c", "int main(void) { return 0; }\n")
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
+        write_with_parents(f"{host.path}/test.c", "int main(void) { return 0; }\n")
         subprocess.run(
             ["gcc", "-fsanitize=address", "test.c", "-o", "test"], cwd=host.path, check=True
         )

@@ -7,7 +7,9 @@ mount has `--reconnect-timeout never`. The control runs without `poolfs run`.
 import os
 import signal
 
-from connectors_harness import Cluster, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 EXPRESSIONS = {
     "fork()": "run_child(0)",
@@ -16,10 +18,10 @@ EXPRESSIONS = {
 
 
 def call_during_outage(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
-        host = cluster.add_host("--reconnect-timeout", "never")
-        write_file(f"{host.path}/input", b"input")
-        write_file(f"{host.path}/lock", b"")
+    with ClientCluster(binary, is_remote=True) as cluster:
+        host = cluster.start_host("--reconnect-timeout", "never")
+        write_with_parents(f"{host.path}/input", b"input")
+        write_with_parents(f"{host.path}/lock", b"")
         clients = [cluster.start_client(not is_control) for _ in EXPRESSIONS]
         for client in clients:
             descriptor = client.open_file(f"{host.path}/lock")

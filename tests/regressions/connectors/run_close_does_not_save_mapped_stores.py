@@ -4,14 +4,17 @@
 The program opens a file for reading, stores through a mapping of a second descriptor, and closes
 the first. Its host is then killed. The control runs without `poolfs run`.
 """
-from connectors_harness import Cluster, SetupError, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 
 def close_after_store(binary, is_control):
-    with Cluster(binary) as cluster:
-        host, other_host = cluster.add_host(), cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host, other_host = cluster.start_host(), cluster.start_host()
         path = f"{host.path}/file"
-        write_file(path, b"old" * 100)
+        write_with_parents(path, b"old" * 100)
         client = cluster.start_client(not is_control)
         descriptor = client.open_file(path)
         for expression, expected in [

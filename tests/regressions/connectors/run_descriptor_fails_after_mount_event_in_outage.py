@@ -8,7 +8,11 @@ import ctypes
 import os
 import subprocess
 
-from connectors_harness import Cluster, SetupError, run_test, wait_until, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 CLONE_NEWNS = 0x20000
 
@@ -17,10 +21,10 @@ def mount_during_outage(binary, is_control):
     if ctypes.CDLL(None).unshare(CLONE_NEWNS) != 0:
         raise SetupError("unshare(CLONE_NEWNS) has failed")
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
-    with Cluster(binary, is_remote=True) as cluster:
-        host = cluster.add_host("--reconnect-timeout", "1s", "--allow-other")
+    with ClientCluster(binary, is_remote=True) as cluster:
+        host = cluster.start_host("--reconnect-timeout", "1s", "--allow-other")
         path, other_mount_point = f"{host.path}/input", f"{cluster.directory}/unrelated"
-        write_file(path, b"input")
+        write_with_parents(path, b"input")
         os.mkdir(other_mount_point)
         client = cluster.start_client(True)
         descriptor = client.open_file(path)

@@ -9,7 +9,11 @@ import subprocess
 import sys
 import time
 
-from connectors_harness import Cluster, SetupError, run_test, wait_until, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 READER = """
 import os, sys
@@ -22,10 +26,10 @@ while True:
 
 
 def check_replacements(binary, is_control):
-    with Cluster(binary, mkfs_options=["--max-hosts", "64"]) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary, mkfs_options=["--max-hosts", "64"]) as cluster:
+        host = cluster.start_host()
         path = f"{host.path}/input"
-        write_file(path, b"0123456789")
+        write_with_parents(path, b"0123456789")
         prefix = [] if is_control else [binary, "run", "--"]
         reader = subprocess.Popen(
             [*prefix, "/usr/bin/python3", "-S", "-c", READER, path],
@@ -38,7 +42,7 @@ def check_replacements(binary, is_control):
                 time.sleep(0.2)
                 old_daemon = host.process
                 host.process = cluster.start_process(
-                    f"{host.path}.log",
+                    host.name,
                     "mount",
                     "--replace",
                     cluster.pool,

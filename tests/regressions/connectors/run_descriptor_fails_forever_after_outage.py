@@ -7,14 +7,18 @@ does for the same program without `poolfs run`. The control calls fork() before 
 """
 import os
 
-from connectors_harness import Cluster, SetupError, run_test, wait_until, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 
 def check_descriptor(binary, is_control):
-    with Cluster(binary, is_remote=True) as cluster:
-        host = cluster.add_host("--reconnect-timeout", "2s")
+    with ClientCluster(binary, is_remote=True) as cluster:
+        host = cluster.start_host("--reconnect-timeout", "2s")
         path = f"{host.path}/sources/input"
-        write_file(path, b"0123456789")
+        write_with_parents(path, b"0123456789")
         clients = {"mount": cluster.start_client(False), "run": cluster.start_client(True)}
         descriptors = {name: client.open_file(path) for name, client in clients.items()}
 

@@ -7,13 +7,16 @@ The control runs the program without `poolfs run`.
 """
 import resource
 
-from connectors_harness import Cluster, SetupError, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 
 def check_descriptors(binary, is_control):
-    with Cluster(binary) as cluster:
-        path = f"{cluster.add_host().path}/input"
-        write_file(path, b"0123456789")
+    with ClientCluster(binary) as cluster:
+        path = f"{cluster.start_host().path}/input"
+        write_with_parents(path, b"0123456789")
         client = cluster.start_client(
             not is_control,
             preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024)),

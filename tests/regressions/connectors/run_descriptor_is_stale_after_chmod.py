@@ -8,12 +8,14 @@ import mmap
 import os
 import shutil
 
-from connectors_harness import Cluster, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 
 def read_after_chmod(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host("--allow-other")
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host("--allow-other")
         # User nobody may have no access to the build directory.
         cluster.binary = shutil.copy(binary, cluster.directory)
         os.mkdir(f"{cluster.directory}/lib")
@@ -21,7 +23,7 @@ def read_after_chmod(binary, is_control):
             f"{os.path.dirname(binary)}/lib/libpoolfs-preload.so", f"{cluster.directory}/lib"
         )
         path = f"{host.path}/file"
-        write_file(path, b"0" * 100)
+        write_with_parents(path, b"0" * 100)
         os.chmod(path, 0o644)
         client = cluster.start_client(not is_control, user=65534, group=65534, extra_groups=[])
         descriptor = client.open_file(path)

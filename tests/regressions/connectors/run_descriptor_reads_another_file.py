@@ -10,16 +10,18 @@ import os
 import signal
 import time
 
-from connectors_harness import Cluster, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 
 def check_descriptor(binary, is_control):
-    with Cluster(binary, "32M", mkfs_options=["--lease", "2s"]) as cluster:
-        reading_host, writing_host = cluster.add_host(), cluster.add_host()
+    with ClientCluster(binary, "32M", mkfs_options=["--lease", "2s"]) as cluster:
+        reading_host, writing_host = cluster.start_host(), cluster.start_host()
         path = f"{writing_host.path}/objects/main.o"
 
         def publish_version(content):
-            write_file(f"{path}.tmp", content)
+            write_with_parents(f"{path}.tmp", content)
             os.rename(f"{path}.tmp", path)
             return os.stat(path).st_ino
 

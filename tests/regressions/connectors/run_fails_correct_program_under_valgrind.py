@@ -8,7 +8,10 @@ import shutil
 import subprocess
 import tempfile
 
-from connectors_harness import Cluster, SetupError, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 SOURCE = """
 #include <stdlib.h>
@@ -26,9 +29,9 @@ int main(int argument_count, char** arguments) {
 def test_valgrind(binary, is_control):
     if not shutil.which("valgrind"):
         raise SetupError("$PATH has no valgrind")
-    with Cluster(binary) as cluster, tempfile.TemporaryDirectory() as build_directory:
-        path, program = f"{cluster.add_host().path}/file", f"{build_directory}/program"
-        write_file(path, "content")
+    with ClientCluster(binary) as cluster, tempfile.TemporaryDirectory() as build_directory:
+        path, program = f"{cluster.start_host().path}/file", f"{build_directory}/program"
+        write_with_parents(path, "content")
         subprocess.run(["gcc", "-x", "c", "-", "-o", program], input=SOURCE, text=True, check=True)
         command = ["valgrind", "--quiet", "--error-exitcode=9", program, path]
         subprocess.run(command, check=True)

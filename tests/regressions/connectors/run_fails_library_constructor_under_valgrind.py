@@ -9,7 +9,10 @@ import shutil
 import subprocess
 import tempfile
 
-from connectors_harness import Cluster, SetupError, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 LIBRARY_SOURCE = """
 #include <stdlib.h>
@@ -33,8 +36,8 @@ def compile_source(source, *options):
 def test_valgrind(binary, is_control):
     if not shutil.which("valgrind"):
         raise SetupError("$PATH has no valgrind")
-    with Cluster(binary) as cluster, tempfile.TemporaryDirectory() as build_directory:
-        write_file(path := f"{cluster.add_host().path}/file", "content")
+    with ClientCluster(binary) as cluster, tempfile.TemporaryDirectory() as build_directory:
+        write_with_parents(path := f"{cluster.start_host().path}/file", "content")
         library, program = f"{build_directory}/library.so", f"{build_directory}/program"
         compile_source(LIBRARY_SOURCE, "-shared", "-fPIC", "-o", library)
         compile_source(PROGRAM_SOURCE, library, "-o", program)

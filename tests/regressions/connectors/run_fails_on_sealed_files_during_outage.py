@@ -6,7 +6,10 @@ limit. The control compares two programs without `poolfs run`.
 """
 import tempfile
 
-from connectors_harness import Cluster, SetupError, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 EXPECTED_RESULTS = {
     "os.stat('header').st_size": "4",
@@ -24,14 +27,14 @@ def find_wrong_result(client):
 
 def check_outage(binary, is_control):
     with tempfile.TemporaryDirectory() as base:
-        write_file(f"{base}/usr/header", "text")
-        with Cluster(
+        write_with_parents(f"{base}/usr/header", "text")
+        with ClientCluster(
             binary, mkfs_options=["--base", base, "--seal", "usr"], is_remote=True
         ) as cluster:
             hosts = [
-                cluster.add_host("--reconnect-timeout", timeout) for timeout in ("1s", "never")
+                cluster.start_host("--reconnect-timeout", timeout) for timeout in ("1s", "never")
             ]
-            hosts.append(cluster.add_host("--reconnect-timeout", "never", "--allow-other"))
+            hosts.append(cluster.start_host("--reconnect-timeout", "never", "--allow-other"))
             mount_clients, run_clients = (
                 [cluster.start_client(uses_run, cwd=f"{host.path}/usr") for host in hosts]
                 for uses_run in (False, not is_control)

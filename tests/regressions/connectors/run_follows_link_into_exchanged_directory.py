@@ -10,7 +10,10 @@ import json
 import os
 import subprocess
 
-from connectors_harness import Cluster, SetupError, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 READER = """
@@ -30,13 +33,13 @@ print(json.dumps(counts))
 
 
 def read_beside_exchanges(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         current, staged = f"{host.path}/current", f"{host.path}/staged"
         for directory, version, other_version in ((current, 1, 2), (staged, 2, 1)):
-            write_file(f"{directory}/library.{version}", "linked")
-            write_file(f"{directory}/library.{other_version}", "another file")
-            write_file(f"{directory}/header.{version}", "linked")
+            write_with_parents(f"{directory}/library.{version}", "linked")
+            write_with_parents(f"{directory}/library.{other_version}", "another file")
+            write_with_parents(f"{directory}/header.{version}", "linked")
             os.symlink(f"library.{version}", f"{directory}/library")
             os.symlink(f"header.{version}", f"{directory}/header")
         prefix = [] if is_control else [binary, "run", "--"]

@@ -6,7 +6,9 @@ EMFILE. With --control it runs without `poolfs run`.
 """
 import subprocess
 
-from connectors_harness import Cluster, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 SOURCE = """
 import errno, os, resource, sys
@@ -24,9 +26,9 @@ print(len(descriptors))
 
 
 def test_limit(binary, is_control):
-    with Cluster(binary) as cluster:
-        path = f"{cluster.add_host().path}/file"
-        write_file(path, "content")
+    with ClientCluster(binary) as cluster:
+        path = f"{cluster.start_host().path}/file"
+        write_with_parents(path, "content")
         command = ["/usr/bin/python3", "-S", "-c", SOURCE, path]
         expected_count = int(subprocess.check_output(command))
         prefix = [] if is_control else [binary, "run", "--"]

@@ -5,19 +5,22 @@ A program maps a file for reading. Another host writes to the file in place. The
 opens the file, and calls fstat() and read() on the new descriptor. Its mapping must then have
 the new bytes, as read() has. The control runs the program without `poolfs run`.
 """
-from connectors_harness import Cluster, SetupError, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 ROUND_COUNT = 20
 
 
 def check_mappings(binary, is_control):
-    with Cluster(binary) as cluster:
-        reading_host, writing_host = cluster.add_host(), cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        reading_host, writing_host = cluster.start_host(), cluster.start_host()
         client = cluster.start_client(not is_control)
         stale_count = 0
         for index in range(ROUND_COUNT):
             path, writer_path = (f"{host.path}/{index}" for host in (reading_host, writing_host))
-            write_file(writer_path, b"old")
+            write_with_parents(writer_path, b"old")
             result = client.evaluate_expression(
                 f"(mapping := mmap.mmap({client.open_file(path)}, 3, prot=mmap.PROT_READ))[:]"
             )

@@ -7,7 +7,7 @@ refuses a null buffer. In the control, the program runs without `poolfs run` bot
 import subprocess
 import tempfile
 
-from connectors_harness import run_test
+from harness.listener_cluster import run_test
 
 SOURCE = r"""
 #include <stdio.h>

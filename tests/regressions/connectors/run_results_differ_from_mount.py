@@ -6,7 +6,9 @@ Compared: F_GETFL after dup() of an O_NOFOLLOW descriptor, and opening a symboli
 """
 import os
 
-from connectors_harness import Cluster, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 EXPRESSIONS = {
     "F_GETFL after dup": "oct(fcntl.fcntl(os.dup({descriptor}), fcntl.F_GETFL))",
@@ -15,10 +17,10 @@ EXPRESSIONS = {
 
 
 def compare_results(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         path, link = f"{host.path}/input", f"{cluster.directory}/link"
-        write_file(path, b"0123456789")
+        write_with_parents(path, b"0123456789")
         violations = []
         for name, expression in EXPRESSIONS.items():
             results = []

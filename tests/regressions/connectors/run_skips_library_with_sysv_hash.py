@@ -5,14 +5,18 @@ It has only a DT_HASH table. That of the control has DT_GNU_HASH.
 """
 import subprocess
 
-from connectors_harness import Cluster, run_test, write_file
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 
 def run_wrapped_program(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
-        write_file(f"{host.path}/wrapper.c", "int fsync(int descriptor) { return 42; }\n")
-        write_file(f"{host.path}/test.c", "int fsync(int); int main(void) { return fsync(-1); }\n")
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
+        write_with_parents(f"{host.path}/wrapper.c", "int fsync(int descriptor) { return 42; }\n")
+        write_with_parents(
+            f"{host.path}/test.c", "int fsync(int); int main(void) { return fsync(-1); }\n"
+        )
         style = "gnu" if is_control else "sysv"
         for command in (
             f"gcc -shared -Wl,--hash-style={style} wrapper.c -o wrapper.so",

@@ -11,13 +11,15 @@ import signal
 import subprocess
 import time
 
-from connectors_harness import Cluster, find_go, run_test, write_file
+from harness.client_cluster import ClientCluster, find_go
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
 
 
 def check_commands(binary, is_control):
     go = find_go()
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache", "--max-size", "100%")
         source = f"{cluster.directory}/source"
         options = {
@@ -27,12 +29,12 @@ def check_commands(binary, is_control):
                 host, "first", "" if is_control else "--max-local-size 1M"
             ),
         }
-        write_file(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
-        write_file(f"{source}/other/other.go", "package other\n")
+        write_with_parents(f"{source}/go.mod", "module example.test/m\ngo 1.24\n")
+        write_with_parents(f"{source}/other/other.go", "package other\n")
         deadline = time.monotonic() + 40
         for round_index in range(10):
             for index in range(1000):
-                write_file(
+                write_with_parents(
                     f"{source}/many/p{index}/p{index}.go", f"package p // Round {round_index}.\n"
                 )
             with open(f"{cluster.directory}/errors", "w") as error_file:

@@ -10,8 +10,12 @@ import signal
 import socket
 import struct
 
-from connectors_harness import Cluster, SetupError, run_test, wait_until, write_file
-from remote_client_harness import ADDRESS, TOKEN, create_namespaces, enter_namespace
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
+from remote_client_steps import ADDRESS, TOKEN, create_namespaces, enter_namespace
 
 SO_ATTACH_FILTER = 26
 SO_DETACH_FILTER = 27
@@ -37,9 +41,9 @@ def get_server_queue_sizes(client):
 
 def check_status(binary, is_control):
     local, remote = create_namespaces()
-    with Cluster(binary) as cluster:
-        write_file(f"{cluster.directory}/token", TOKEN)
-        host = cluster.add_host(
+    with ClientCluster(binary) as cluster:
+        write_with_parents(f"{cluster.directory}/token", TOKEN)
+        host = cluster.start_host(
             "--http-token-file", f"{cluster.directory}/token", "--http-user", "0", address=ADDRESS
         )
         cluster.run_command("cache", "create", f"{host.path}/cache")

@@ -10,7 +10,9 @@ import os
 import signal
 import time
 
-from connectors_harness import Cluster, SetupError, run_test
+from harness.client_cluster import ClientCluster
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
 
 ROUND_COUNT = 10
 
@@ -26,8 +28,8 @@ def require_created(connection):
 
 
 def put_after_unread_request(binary, is_control):
-    with Cluster(binary) as cluster:
-        host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        host = cluster.start_host()
         cluster.run_command("cache", "create", f"{host.path}/cache")
         connection = http.client.HTTPConnection("127.0.0.1", host.port, timeout=60)
         for index, (method, body) in enumerate([("PUT", b"old"), ("DELETE", None)] * ROUND_COUNT):

@@ -14,8 +14,11 @@ import signal
 import socket
 import time
 
-from connectors_harness import Cluster, SetupError, run_test, write_file
-from remote_client_harness import (
+from harness.client_cluster import ClientCluster
+from harness.files import write_with_parents
+from harness.listener_cluster import run_test
+from harness.verdict import SetupError
+from remote_client_steps import (
     ADDRESS,
     HEADERS,
     TOKEN,
@@ -42,11 +45,11 @@ def send_partial_put(connection):
 def put_through_other_host(binary, is_control):
     local, remote = create_namespaces()
     violations = []
-    with Cluster(binary) as cluster:
-        write_file(f"{cluster.directory}/token", TOKEN)
-        other_host = cluster.add_host()
+    with ClientCluster(binary) as cluster:
+        write_with_parents(f"{cluster.directory}/token", TOKEN)
+        other_host = cluster.start_host()
         cluster.run_command("cache", "create", f"{other_host.path}/cache")
-        host = cluster.add_host(
+        host = cluster.start_host(
             "--http-token-file", f"{cluster.directory}/token", "--http-user", "0", address=ADDRESS
         )
         other_client = http.client.HTTPConnection("127.0.0.1", other_host.port, timeout=60)

@@ -4,7 +4,7 @@
 The call is a sequential read of an immutable file. The control reads a mutable file.
 """
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 SOURCE = r"""
 int main(int, char** arguments) {
@@ -54,4 +54,4 @@ def find_violation(cluster, is_control):
     return cluster.run_program(program, cluster.start_server(), cluster.server.pid, is_control)
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -6,8 +6,11 @@ rename is called after that.
 import os
 import threading
 
-from engine_harness import SetupError, run_script, wait_until
-from proxy_harness import PausableProxy, add_directory_shards, get_directory_state
+from harness.library_cluster import run_test
+from harness.proxy import PausableProxy
+from harness.verdict import SetupError
+from harness.waiting import wait_until
+from directory_time_steps import add_directory_shards, get_directory_state
 
 
 def find_violation(cluster, is_control):
@@ -39,4 +42,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -11,7 +11,8 @@ import ctypes
 import subprocess
 import sys
 
-from engine_harness import SetupError, run_script
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
 
 CLONE_NEWNET = 0x40000000
 
@@ -72,4 +73,4 @@ def find_violation(cluster, is_control):
     return f"{violation}; a mount reads {outcome}"
 
 
-run_script(find_violation)
+run_test(find_violation)

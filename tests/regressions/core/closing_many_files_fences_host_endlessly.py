@@ -14,7 +14,10 @@ import os
 import resource
 import time
 
-from core_harness import SetupError, get_error_name, run_script, write_file
+from harness.files import write_unbuffered
+from harness.library_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
 
 LEASE_SECONDS = 4
 FILE_COUNT = 15000
@@ -41,11 +44,11 @@ def find_violation(cluster, is_control):
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     cluster.make_pool("--size", "512M", "--lease", f"{LEASE_SECONDS}s")
     url = cluster.start_server()
-    other = cluster.start_mount("other", cluster.pool_path)
-    remote = cluster.start_mount("remote", url)
+    other = cluster.start_host("other", cluster.pool_path)
+    remote = cluster.start_host("remote", url)
     os.mkdir(f"{other.path}/objects")
     for index in range(FILE_COUNT):
-        write_file(f"{other.path}/objects/{index}", b"x")
+        write_unbuffered(f"{other.path}/objects/{index}", b"x")
 
     lock_descriptor = os.open(f"{remote.path}/lock", os.O_CREAT | os.O_RDWR)
     fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
@@ -70,19 +73,19 @@ def find_violation(cluster, is_control):
         ("O_TMPFILE", unnamed_descriptor),
         ("removed file", removed_descriptor),
     ):
-        error_name = get_error_name(os.pread, descriptor, 100, 0)
+        error_name = get_errno_name(os.pread, descriptor, 100, 0)
         if error_name or os.pread(descriptor, 100, 0) != CONTENT:
             violations.append(f"reading the open {name} gives {error_name or 'wrong content'}")
     other_descriptor = os.open(f"{other.path}/lock", os.O_RDWR)
-    if get_error_name(fcntl.flock, other_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB) is None:
+    if get_errno_name(fcntl.flock, other_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB) is None:
         violations.append("another host has acquired the held exclusive flock")
-    error_name = get_error_name(os.pwrite, lock_descriptor, CONTENT, 0)
+    error_name = get_errno_name(os.pwrite, lock_descriptor, CONTENT, 0)
     if error_name:
         violations.append(f"the lock holder's write gives {error_name}")
     new_descriptor = os.open(f"{remote.path}/new_lock", os.O_CREAT | os.O_RDWR)
     fcntl.flock(new_descriptor, fcntl.LOCK_EX)
     time.sleep(2)
-    error_name = get_error_name(os.pwrite, new_descriptor, CONTENT, 0)
+    error_name = get_errno_name(os.pwrite, new_descriptor, CONTENT, 0)
     if error_name:
         violations.append(f"a write under a lock that was taken afterwards gives {error_name}")
     print("\n".join(remote.read_log().splitlines()[:6]))
@@ -90,4 +93,4 @@ def find_violation(cluster, is_control):
     return "; ".join(violations)
 
 
-run_script(find_violation)
+run_test(find_violation, uses_one_cpu=True)

@@ -7,8 +7,8 @@ hosts append one after another.
 import mmap
 import os
 
-from engine_harness import run_script
-from reserved_range_harness import fill_pool, reserve_file, start_child, wait_for_child
+from harness.library_cluster import run_test
+from reserved_range_steps import fill_pool, reserve_file, start_child, wait_for_child
 
 HOST_COUNT = 2
 FILE_SIZE = 16 << 20
@@ -48,4 +48,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation)

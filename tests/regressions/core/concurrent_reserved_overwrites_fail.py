@@ -7,8 +7,8 @@ Each host writes its own 16 MiB of one file once, in calls of 1 MiB, through a n
 import mmap
 import os
 
-from engine_harness import run_script
-from reserved_range_harness import fill_pool, start_child, wait_for_child
+from harness.library_cluster import run_test
+from reserved_range_steps import fill_pool, start_child, wait_for_child
 
 HOST_COUNT = 4
 ROUND_COUNT = 30
@@ -47,4 +47,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

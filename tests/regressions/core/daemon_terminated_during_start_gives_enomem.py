@@ -9,9 +9,12 @@ import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
-from core_harness import SetupError, get_error_name, run_script, wait_until
-from pause_harness import pause_daemon
-from proxy_harness import PausableProxy
+from harness.library_cluster import run_test
+from harness.processes import pause_daemon
+from harness.proxy import PausableProxy
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 
 class DescriptionDroppingProxy(PausableProxy):
@@ -33,7 +36,7 @@ def find_violation(cluster, is_control):
     cluster.make_pool("--size", "128M")
     url = cluster.start_server()
     proxy = DescriptionDroppingProxy(int(url.rpartition(":")[2]))
-    mount = cluster.start_mount(
+    mount = cluster.start_host(
         "host", url if is_control else proxy.url, "--reconnect-timeout", "never"
     )
     if not wait_until(lambda: proxy.has_seen_description or "mounted" in mount.read_log(), 30):
@@ -42,9 +45,9 @@ def find_violation(cluster, is_control):
     pause_daemon(cluster.server)
     root = os.open(mount.path, os.O_PATH)
     with ThreadPoolExecutor() as executor:
-        outcome = executor.submit(get_error_name, lambda: os.open("output", os.O_PATH, dir_fd=root))
+        outcome = executor.submit(get_errno_name, lambda: os.open("output", os.O_PATH, dir_fd=root))
         mount.process.send_signal(signal.SIGTERM)
     return "the lookup gives ENOMEM" if outcome.result() == "ENOMEM" else None
 
 
-run_script(find_violation)
+run_test(find_violation, uses_one_cpu=True)

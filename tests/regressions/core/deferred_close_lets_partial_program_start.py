@@ -12,8 +12,8 @@ import subprocess
 import threading
 import time
 
-from engine_harness import run_script
-from proxy_harness import PausableProxy
+from harness.library_cluster import run_test
+from harness.proxy import PausableProxy
 
 
 def find_violation(cluster, is_control):
@@ -51,4 +51,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

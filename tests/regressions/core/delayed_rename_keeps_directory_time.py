@@ -9,8 +9,10 @@ import os
 import threading
 import time
 
-from engine_harness import SetupError, run_script
-from proxy_harness import PausableProxy, add_directory_shards, get_directory_state
+from harness.library_cluster import run_test
+from harness.proxy import PausableProxy
+from harness.verdict import SetupError
+from directory_time_steps import add_directory_shards, get_directory_state
 
 
 def find_violation(cluster, is_control):
@@ -51,4 +53,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

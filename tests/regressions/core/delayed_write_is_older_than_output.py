@@ -10,8 +10,9 @@ import os
 import threading
 import time
 
-from engine_harness import SetupError, run_script
-from proxy_harness import PausableProxy
+from harness.library_cluster import run_test
+from harness.proxy import PausableProxy
+from harness.verdict import SetupError
 
 
 def read_file(path):
@@ -61,4 +62,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

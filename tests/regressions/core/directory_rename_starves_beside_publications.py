@@ -11,7 +11,9 @@ import os
 import threading
 import time
 
-from engine_harness import SetupError, find_free_port, run_script
+from harness.library_cluster import run_test
+from harness.network import find_free_port
+from harness.verdict import SetupError
 
 ROUND_TRIP_SECONDS = float(os.environ.get("ROUND_TRIP_SECONDS", 0.15))
 RENAME_TIMEOUT_SECONDS = 45
@@ -72,4 +74,4 @@ def find_violation(cluster, is_control):
     return "the rename ended only after the PUTs had stopped" if has_starved else None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -10,7 +10,9 @@ import errno
 import os
 import threading
 
-from engine_harness import SetupError, fill_data_heap, run_script
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
+from full_pool_steps import fill_data_heap
 
 RESERVED_SIZE = 1 << 20
 
@@ -58,4 +60,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

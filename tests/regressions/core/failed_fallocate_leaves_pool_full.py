@@ -9,7 +9,8 @@ import errno
 import os
 import time
 
-from engine_harness import SetupError, run_script
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
 
 FILE_SIZE = 96 << 20
 
@@ -52,4 +53,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

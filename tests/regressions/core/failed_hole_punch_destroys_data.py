@@ -10,7 +10,8 @@ import ctypes
 import errno
 import os
 
-from engine_harness import fill_data_heap, run_script
+from harness.library_cluster import run_test
+from full_pool_steps import fill_data_heap
 
 PUNCH_HOLE_MODE = 3
 HOLE_SIZE = (3 << 20) + 100
@@ -43,4 +44,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation)

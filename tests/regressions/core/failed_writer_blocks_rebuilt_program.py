@@ -13,7 +13,9 @@ import subprocess
 import sys
 import time
 
-from engine_harness import SetupError, run_script, wait_until
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 PROGRAM = b"#!/bin/sh\nexit 0\n"
 TIMEOUT_SECONDS = 20
@@ -88,4 +90,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation)

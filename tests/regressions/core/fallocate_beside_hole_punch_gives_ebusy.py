@@ -7,8 +7,8 @@ import ctypes
 import os
 import time
 
-from engine_harness import run_script
-from reserved_range_harness import BLOCK_SIZE, start_child, wait_for_child
+from harness.library_cluster import run_test
+from reserved_range_steps import BLOCK_SIZE, start_child, wait_for_child
 
 FILE_SIZE = 300 << 20
 PUNCH_HOLE_MODE = 3
@@ -39,4 +39,4 @@ def find_violation(cluster, is_control):
     return f"{len(errors)} of {call_count} calls fail: {errors[0]}" if errors else None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -7,8 +7,8 @@ truncation has returned before fallocate() begins.
 import os
 import time
 
-from engine_harness import run_script
-from reserved_range_harness import BLOCK_SIZE, fill_pool, start_child, wait_for_child
+from harness.library_cluster import run_test
+from reserved_range_steps import BLOCK_SIZE, fill_pool, start_child, wait_for_child
 
 FILE_SIZE = 32 << 20
 ROUND_COUNT = 200
@@ -50,4 +50,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

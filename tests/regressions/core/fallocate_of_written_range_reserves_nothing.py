@@ -12,7 +12,9 @@ With --control, there is no second descriptor.
 import os
 import time
 
-from core_harness import get_error_name, run_script, write_file
+from harness.files import write_unbuffered
+from harness.library_cluster import run_test
+from harness.system_calls import get_errno_name
 
 FILE_SIZE = 1 << 20
 BLOCK = b"x" * 4096
@@ -20,9 +22,9 @@ BLOCK = b"x" * 4096
 
 def find_violation(cluster, is_control):
     cluster.make_pool("--size", "64M")
-    mount = cluster.start_mount("host", cluster.pool_path)
+    mount = cluster.start_host("host", cluster.pool_path)
     path = f"{mount.path}/file"
-    write_file(path, b"o" * FILE_SIZE)
+    write_unbuffered(path, b"o" * FILE_SIZE)
     descriptor = os.open(path, os.O_WRONLY)
     os.posix_fallocate(descriptor, 0, FILE_SIZE)
     if not is_control:
@@ -34,14 +36,14 @@ def find_violation(cluster, is_control):
     filler_descriptor = os.open(f"{mount.path}/filler", os.O_CREAT | os.O_WRONLY)
     for chunk in (BLOCK * 256, BLOCK):
         for _ in range(20000):
-            if get_error_name(os.write, filler_descriptor, chunk):
+            if get_errno_name(os.write, filler_descriptor, chunk):
                 break
 
     for offset in range(0, FILE_SIZE, len(BLOCK)):
-        error_name = get_error_name(os.pwrite, descriptor, BLOCK, offset)
+        error_name = get_errno_name(os.pwrite, descriptor, BLOCK, offset)
         if error_name:
             return f"the first write at offset {offset} after fallocate gives {error_name}"
     return None
 
 
-run_script(find_violation)
+run_test(find_violation, uses_one_cpu=True)

@@ -10,8 +10,10 @@ import os
 import signal
 import time
 
-from engine_harness import SetupError, run_script, wait_until
-from reserved_range_harness import start_child, wait_for_child
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
+from reserved_range_steps import start_child, wait_for_child
 
 MIB = 1 << 20
 FILE_SIZE = 300 * MIB
@@ -71,4 +73,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

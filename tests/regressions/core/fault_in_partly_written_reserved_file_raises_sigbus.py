@@ -8,8 +8,8 @@ out.
 import mmap
 import os
 
-from engine_harness import run_script
-from reserved_range_harness import BLOCK_SIZE, fill_pool, reserve_file, start_child, wait_for_child
+from harness.library_cluster import run_test
+from reserved_range_steps import BLOCK_SIZE, fill_pool, reserve_file, start_child, wait_for_child
 
 FILE_SIZE = 4 << 20
 STRIDE = 2 * BLOCK_SIZE
@@ -44,4 +44,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

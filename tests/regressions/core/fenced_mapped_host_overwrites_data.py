@@ -11,8 +11,10 @@ import subprocess
 import sys
 import time
 
-from engine_harness import fill_data_heap, run_script, wait_until
-from pause_harness import pause_daemon
+from harness.library_cluster import run_test
+from harness.processes import pause_daemon
+from harness.waiting import wait_until
+from full_pool_steps import fill_data_heap
 
 ROUND_COUNT = 6
 FENCE_SCRIPT = """
@@ -73,4 +75,4 @@ def find_violation(cluster, is_control, fence_options=()):
 
 
 if __name__ == "__main__":
-    run_script(find_violation)
+    run_test(find_violation)

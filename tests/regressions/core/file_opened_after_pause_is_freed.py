@@ -6,7 +6,7 @@ The pause exceeds the lease, and ends before the open begins. The control's paus
 the lease.
 """
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 SOURCE = r"""
 #include <sys/mman.h>
@@ -88,4 +88,4 @@ def find_violation(cluster, is_control):
     return cluster.run_program(cluster.build_program(SOURCE), cluster.pool_path, is_control)
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -6,7 +6,7 @@ the opened handle. Another host keeps replacing the file and reclaiming its spac
 the file with open_at().
 """
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 SOURCE = r"""
 int main(int, char** arguments) {
@@ -51,4 +51,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -12,7 +12,10 @@ import os
 import subprocess
 import sys
 
-from engine_harness import SetupError, fill_data_heap, run_script, wait_until
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
+from full_pool_steps import fill_data_heap
 
 HOLDER_SOURCE = """
 import fcntl, os, sys
@@ -70,4 +73,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -14,7 +14,8 @@ import socket
 import sys
 import time
 
-from engine_harness import find_free_port, run_script
+from harness.library_cluster import run_test
+from harness.network import find_free_port
 
 DESCRIPTOR_LIMIT = 1024
 
@@ -105,4 +106,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -5,7 +5,7 @@ The steps are those of fenced_mapped_host_overwrites_data.py. With --control it 
 """
 import functools
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 from fenced_mapped_host_overwrites_data import find_violation
 
-run_script(functools.partial(find_violation, fence_options=["--powered-off"]))
+run_test(functools.partial(find_violation, fence_options=["--powered-off"]))

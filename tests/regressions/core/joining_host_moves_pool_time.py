@@ -12,7 +12,9 @@ import signal
 import subprocess
 import time
 
-from core_harness import SetupError, run_script, write_file
+from harness.files import write_unbuffered
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
 
 CLOCK_LIBRARY_SOURCE = b"""
 #include <sys/syscall.h>
@@ -34,12 +36,12 @@ def find_violation(cluster, is_control):
         check=True,
     )
     cluster.make_pool("--size", "64M")
-    hosts = [cluster.start_mount(name, cluster.pool_path) for name in ("first", "second")]
+    hosts = [cluster.start_host(name, cluster.pool_path) for name in ("first", "second")]
     time.sleep(1)
     if not is_control:
         for host in hosts:
             host.process.send_signal(signal.SIGSTOP)
-    skewed = cluster.start_mount(
+    skewed = cluster.start_host(
         "skewed", cluster.pool_path, environment={"LD_PRELOAD": library_path}
     )
     for host in hosts:
@@ -47,7 +49,7 @@ def find_violation(cluster, is_control):
     if "cannot be preloaded" in skewed.read_log():
         raise SetupError(skewed.read_log())
     time.sleep(8)
-    write_file(f"{hosts[0].path}/file", b"x")
+    write_unbuffered(f"{hosts[0].path}/file", b"x")
     lead_seconds = os.stat(f"{hosts[0].path}/file").st_mtime - time.time()
     return (
         f"a host with a correct clock stamps {lead_seconds:.0f} s ahead"
@@ -56,4 +58,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation, uses_one_cpu=True)

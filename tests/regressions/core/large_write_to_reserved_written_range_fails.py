@@ -6,7 +6,8 @@ The range is overwritten in calls of 128 KiB, which may be short. The control us
 
 import os
 
-from engine_harness import fill_data_heap, run_script
+from harness.library_cluster import run_test
+from full_pool_steps import fill_data_heap
 
 FILE_SIZE = 1 << 20
 
@@ -29,4 +30,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -11,7 +11,8 @@ import os
 import signal
 import time
 
-from engine_harness import fill_data_heap, run_script
+from harness.library_cluster import run_test
+from full_pool_steps import fill_data_heap
 
 RANGE_COUNT = 1000
 
@@ -48,4 +49,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

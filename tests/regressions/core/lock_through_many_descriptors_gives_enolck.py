@@ -8,7 +8,7 @@ pool is empty. The control sets the lock through one descriptor only.
 import contextlib
 import fcntl
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 DESCRIPTOR_COUNT = 160
 
@@ -35,4 +35,4 @@ def find_violation(cluster, is_control):
     return "; ".join(failures)
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -11,7 +11,7 @@ import subprocess
 import threading
 import time
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 MAX_SECONDS = 0.5
 
@@ -33,4 +33,4 @@ def find_violation(cluster, is_control):
     return f"three runs of `true` take {durations} s" if max(durations) > MAX_SECONDS else None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -6,7 +6,7 @@ A remote host calls resolve_paths() for 64 files. Another host overwrites each o
 per millisecond. The control overwrites only 3 of the files.
 """
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 SOURCE = r"""
 constexpr int kFileCount = 64;
@@ -59,4 +59,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -13,7 +13,7 @@ import subprocess
 import sys
 import time
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 PROGRAM = b"#!/bin/sh\nexit 0\n"
 TEST_SECONDS = 40
@@ -60,4 +60,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

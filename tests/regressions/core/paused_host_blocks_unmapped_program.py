@@ -15,7 +15,8 @@ import subprocess
 import sys
 import time
 
-from engine_harness import SetupError, run_script
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
 
 PROGRAM = b"#!/bin/sh\nexit 0\n"
 TEST_SECONDS = 20
@@ -77,4 +78,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

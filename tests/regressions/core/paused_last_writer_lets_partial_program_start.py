@@ -11,7 +11,7 @@ import signal
 import subprocess
 import time
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 
 def find_violation(cluster, is_control):
@@ -47,4 +47,4 @@ def find_violation(cluster, is_control):
     return f"execve() gives no ETXTBSY, and the half-written program prints {output!r}"
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 PAUSE_SECONDS = 0.2
 TEST_SECONDS = 80
@@ -71,4 +71,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

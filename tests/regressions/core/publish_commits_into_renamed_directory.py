@@ -6,7 +6,7 @@ entry to it: two listings that both lie between the rename away and the rename b
 The control takes both listings while no publication is in progress.
 """
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 SOURCE = r"""
 #include <mutex>
@@ -64,4 +64,4 @@ def find_violation(cluster, is_control):
     return cluster.run_program(cluster.build_program(SOURCE), cluster.pool_path, is_control)
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -7,7 +7,7 @@ therefore either be read by the renaming host before that replaces it, or be und
 the publication has returned. The control renames onto another name.
 """
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 SOURCE = r"""
 // A file holds the number of the latest publication, which each conditional rename copies.
@@ -61,4 +61,4 @@ def find_violation(cluster, is_control):
     return cluster.run_program(cluster.build_program(SOURCE), cluster.start_server(), is_control)
 
 
-run_script(find_violation)
+run_test(find_violation)

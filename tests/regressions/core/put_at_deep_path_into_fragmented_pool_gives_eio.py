@@ -4,7 +4,7 @@
 The path has 251 names, of at most 256. The control's has 2.
 """
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 SOURCE = r"""
 int main(int, char** arguments) {
@@ -36,4 +36,4 @@ def find_violation(cluster, is_control):
     return cluster.run_program(cluster.build_program(SOURCE), cluster.pool_path, is_control)
 
 
-run_script(find_violation)
+run_test(find_violation)

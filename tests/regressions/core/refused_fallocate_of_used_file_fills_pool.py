@@ -13,7 +13,8 @@ import sys
 import threading
 import time
 
-from engine_harness import SetupError, run_script
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
 
 BLOCK_SIZE = 4096
 
@@ -78,4 +79,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation)

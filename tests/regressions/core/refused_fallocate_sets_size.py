@@ -10,7 +10,7 @@ import random
 import threading
 import time
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 TEST_SECONDS = 60
 
@@ -52,4 +52,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -8,8 +8,8 @@ import os
 import select
 import time
 
-from engine_harness import run_script
-from reserved_range_harness import fill_pool, start_child, wait_for_child
+from harness.library_cluster import run_test
+from reserved_range_steps import fill_pool, start_child, wait_for_child
 
 FILE_SIZE = 1 << 20
 TIMEOUT_SECONDS = 30
@@ -38,4 +38,4 @@ def find_violation(cluster, is_control):
     return None if has_returned else f"the write has not returned within {TIMEOUT_SECONDS} s"
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -7,8 +7,8 @@ before the pool was full. With --control the pool is not filled.
 """
 import os
 
-from engine_harness import run_script
-from reserved_range_harness import BLOCK_SIZE, fill_pool, reserve_file
+from harness.library_cluster import run_test
+from reserved_range_steps import BLOCK_SIZE, fill_pool, reserve_file
 
 FILE_SIZE = 16 << 20
 
@@ -34,4 +34,4 @@ def find_violation(cluster, is_control):
     return "; ".join(failures) or None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -8,8 +8,8 @@ With --control the tree has no budget.
 import mmap
 import os
 
-from engine_harness import run_script
-from reserved_range_harness import fill_pool, reserve_file
+from harness.library_cluster import run_test
+from reserved_range_steps import fill_pool, reserve_file
 
 FILE_SIZE = 8 << 20
 WRITE_SIZE = 1 << 20
@@ -49,4 +49,4 @@ def find_violation(cluster, is_control):
     return "; ".join(filter(None, failures)) or None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -5,7 +5,7 @@ With --control the host keeps running.
 """
 import signal
 
-from engine_harness import run_script
-from reservation_harness import find_lost_reservation
+from harness.library_cluster import run_test
+from reservation_steps import find_lost_reservation
 
-run_script(lambda cluster, is_control: find_lost_reservation(cluster, signal.SIGKILL, is_control))
+run_test(lambda cluster, is_control: find_lost_reservation(cluster, signal.SIGKILL, is_control))

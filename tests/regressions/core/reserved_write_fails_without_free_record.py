@@ -8,7 +8,9 @@ entries. The control creates no empty files, and fills the data heap instead.
 import errno
 import os
 
-from engine_harness import SetupError, fill_data_heap, run_script
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
+from full_pool_steps import fill_data_heap
 
 BLOCK_SIZE = 4096
 RESERVED_BLOCK_COUNT = 16
@@ -55,4 +57,4 @@ def find_violation(cluster, is_control):
     )
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -7,7 +7,8 @@ and each second block is written once. The control omits the first fallocate().
 
 import os
 
-from engine_harness import fill_data_heap, run_script
+from harness.library_cluster import run_test
+from full_pool_steps import fill_data_heap
 
 BLOCK_SIZE = 4096
 FILE_SIZE = 32 << 20
@@ -30,4 +31,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -9,8 +9,8 @@ import os
 import signal
 import time
 
-from engine_harness import run_script
-from reserved_range_harness import fill_pool, start_child, wait_for_child
+from harness.library_cluster import run_test
+from reserved_range_steps import fill_pool, start_child, wait_for_child
 
 HOST_COUNT = 3
 PAUSE_COUNT = 12
@@ -52,4 +52,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

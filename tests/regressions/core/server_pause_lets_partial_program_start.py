@@ -12,7 +12,7 @@ import subprocess
 import threading
 import time
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 
 def find_violation(cluster, is_control):
@@ -43,4 +43,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -9,8 +9,8 @@ import glob
 import os
 import random
 
-from engine_harness import run_script
-from reserved_range_harness import BLOCK_SIZE, fill_pool, reserve_file
+from harness.library_cluster import run_test
+from reserved_range_steps import BLOCK_SIZE, fill_pool, reserve_file
 
 FILE_SIZE = 16 << 20
 USED_SIZE = 12 << 20
@@ -51,4 +51,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -9,8 +9,11 @@ import os
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
-from core_harness import SetupError, run_script, wait_until, write_file
-from proxy_harness import PausableProxy
+from harness.files import write_unbuffered
+from harness.library_cluster import run_test
+from harness.proxy import PausableProxy
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 NEW_SIZE = 0x123457
 MS_SYNC = 4
@@ -22,9 +25,9 @@ def find_violation(cluster, is_control):
     cluster.make_pool("--size", "128M")
     url = cluster.start_server()
     proxy = PausableProxy(int(url.rpartition(":")[2]))
-    path = cluster.start_mount("mapper", proxy.url).path + "/file"
-    other_path = cluster.start_mount("extender", url).path + "/file"
-    write_file(path, bytes(200))
+    path = cluster.start_host("mapper", proxy.url).path + "/file"
+    other_path = cluster.start_host("extender", url).path + "/file"
+    write_unbuffered(path, bytes(200))
     descriptor = os.open(path, os.O_RDWR)
     mapping = mmap.mmap(descriptor, 0)
     page = ctypes.c_char.from_buffer(mapping)
@@ -56,4 +59,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation, uses_one_cpu=True)

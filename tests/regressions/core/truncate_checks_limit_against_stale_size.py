@@ -9,7 +9,7 @@ import os
 import resource
 import time
 
-from engine_harness import run_script
+from harness.library_cluster import run_test
 
 SIZE_LIMIT, NEW_SIZE = 100_000, 500_000
 
@@ -47,4 +47,4 @@ def find_violation(cluster, is_control):
     return "; ".join(violations) or None
 
 
-run_script(find_violation)
+run_test(find_violation)

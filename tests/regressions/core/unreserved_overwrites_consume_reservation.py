@@ -10,7 +10,8 @@ The control omits the overwrites outside the reserved range.
 import errno
 import os
 
-from engine_harness import fill_data_heap, run_script
+from harness.library_cluster import run_test
+from full_pool_steps import fill_data_heap
 
 BLOCK_SIZE = 4096
 RESERVED_SIZE = 1 << 20
@@ -43,4 +44,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -10,7 +10,8 @@ import contextlib
 import errno
 import os
 
-from engine_harness import fill_data_heap, run_script
+from harness.library_cluster import run_test
+from full_pool_steps import fill_data_heap
 
 ROUND_COUNT = 30
 UNLINK_COUNTS = (6, 1)
@@ -59,4 +60,4 @@ def find_violation(cluster, is_control):
     return f"{len(errors)} of {total_count} unlink() calls fail: {set(errors)}" if errors else None
 
 
-run_script(find_violation)
+run_test(find_violation)

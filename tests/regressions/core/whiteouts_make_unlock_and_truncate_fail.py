@@ -10,7 +10,8 @@ import fcntl
 import os
 import time
 
-from engine_harness import fill_data_heap, run_script
+from harness.library_cluster import run_test
+from full_pool_steps import fill_data_heap
 
 
 def fill_pool(path):
@@ -76,4 +77,4 @@ def find_violation(cluster, is_control):
     return "; ".join(failures)
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -10,7 +10,9 @@ import socket
 import threading
 import time
 
-from engine_harness import SetupError, run_script, wait_until
+from harness.library_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_until
 
 
 class DelayProxy:
@@ -77,4 +79,4 @@ def find_violation(cluster, is_control):
     return None
 
 
-run_script(find_violation)
+run_test(find_violation)

@@ -5,7 +5,8 @@ same host.
 """
 import os
 
-from mount_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def test_copy(cluster, is_control):

@@ -6,7 +6,8 @@ import mmap
 import os
 import subprocess
 
-from mount_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
 
 
 def test_base_file(cluster, is_control):

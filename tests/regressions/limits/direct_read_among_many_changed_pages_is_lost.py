@@ -7,8 +7,10 @@ import os
 import signal
 import threading
 
-from mount_harness import read_file, run_test, wait_until, write_file
-from pause_harness import pause_daemon
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.processes import pause_daemon
+from harness.waiting import wait_or_fail
 
 SIZE = 129 * 4096
 
@@ -17,7 +19,7 @@ def map_file_during_read(reader, source, input_daemon, is_control):
     def is_reading():
         return read_file("/proc/self/syscall").split()[1:2] == [hex(source).encode()]
 
-    wait_until(is_reading, 60, "the main thread's read")
+    wait_or_fail(is_reading, 60, "the main thread's read")
     if not is_control:
         mmap.mmap(reader, 0, prot=mmap.PROT_READ).close()
     input_daemon.send_signal(signal.SIGCONT)

@@ -8,7 +8,8 @@ import os
 import signal
 import time
 
-from mount_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
 
 SIZE = 8 * mmap.PAGESIZE
 

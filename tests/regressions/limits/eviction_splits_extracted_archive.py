@@ -7,7 +7,8 @@ import os
 import subprocess
 import time
 
-from mount_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def test_archive(cluster, is_control):

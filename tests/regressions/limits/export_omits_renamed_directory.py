@@ -8,7 +8,8 @@ import subprocess
 import tarfile
 import time
 
-from mount_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def test_export(cluster, is_control):

@@ -6,7 +6,8 @@ import errno
 import os
 import subprocess
 
-from mount_harness import read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
 
 
 def test_execution(cluster, is_control):

@@ -3,7 +3,8 @@
 descriptor (B2). With --control, chown runs on the same host."""
 import os
 
-from mount_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def set_times_as_user(descriptor):

@@ -7,7 +7,9 @@ import os
 import signal
 import time
 
-from mount_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
 
 
 def lock_directory(path):
@@ -30,7 +32,7 @@ def test_directory_lock(cluster, is_control):
     cluster.start_child(hold_directory_open, open_path, write_end)
     os.read(read_end, 1)
     cluster.daemons[0].send_signal(signal.SIGSTOP)
-    wait_until(lambda: b") T " in read_file(f"/proc/{cluster.daemons[0].pid}/stat"), 30, "pause")
+    wait_or_fail(lambda: b") T " in read_file(f"/proc/{cluster.daemons[0].pid}/stat"), 30, "pause")
     if cluster.wait_for_child(cluster.start_child(lock_directory, f"{second}/locked")) != 0:
         return "flock did not succeed within 10 s, although no process holds the lock"
 

@@ -3,7 +3,8 @@
 With --control, the move runs on the same host."""
 import os
 
-from mount_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
 
 
 def test_parent(cluster, is_control):

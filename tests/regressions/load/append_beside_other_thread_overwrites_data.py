@@ -12,7 +12,8 @@ import sys
 import threading
 import time
 
-from record_harness import read_file, run_test
+from harness.files import read_file
+from harness.load_cluster import run_test
 
 APPEND_COUNT, RECORD_SIZE = 4000, 100
 

@@ -9,8 +9,10 @@ import mmap
 import os
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from harness.waiting import wait_or_fail
+from pid_namespace_steps import start_hosts
 
 RECORD_COUNT, READ_SIZE = 4, 1 << 19
 
@@ -22,7 +24,7 @@ def format_record(number):
 def test(cluster, is_control):
     first, second = start_hosts(cluster, False)
     path = f"{first}/log"
-    write_file(path)
+    write_file(path, b"")
     confirmed = memoryview(mmap.mmap(-1, 8)).cast("Q")
 
     def append_records():
@@ -43,7 +45,9 @@ def test(cluster, is_control):
         for _ in range(100):
             if confirmed[0] < start + RECORD_COUNT:
                 time.sleep(0.0001)
-        wait_until(lambda: confirmed[0] >= start + RECORD_COUNT, "further records", 60)
+        wait_or_fail(
+            lambda: confirmed[0] >= start + RECORD_COUNT, 60, "further records", interval=0.02
+        )
         records = os.pread(reader, READ_SIZE, 0).splitlines(keepends=True)
         numbers = [int(record.lstrip(b"\0") or 0) for record in records]
         expected = list(map(format_record, range(numbers[0], numbers[0] + len(records))))

@@ -7,14 +7,15 @@ import collections
 import errno
 import os
 
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
 
 ROUND_COUNT = 400
 
 
 def create_and_remove_files(directory):
     for _ in range(10**8):
-        write_file(f"{directory}/file")
+        write_file(f"{directory}/file", b"")
         os.unlink(f"{directory}/file")
 
 
@@ -23,7 +24,7 @@ def test_create(cluster, is_control):
     first, second = cluster.start_host(), cluster.start_host()
     for name in ("staging", "published", "unrelated"):
         os.mkdir(f"{first}/{name}")
-    write_file(f"{first}/source")
+    write_file(f"{first}/source", b"")
     cluster.start_child(
         create_and_remove_files, f"{first}/{'unrelated' if is_control else 'staging'}"
     )

@@ -9,7 +9,7 @@ import mmap
 import os
 import time
 
-from record_harness import run_test
+from harness.load_cluster import run_test
 
 FILE_SIZE = 24 << 20
 
@@ -31,7 +31,7 @@ def test_download(cluster, is_control):
     cluster.create_pool()
     writer_host, reader_host = cluster.start_host(), cluster.start_host()
     os.mkdir(f"{writer_host}/tree")
-    cluster.run_poolfs("cache", "create", f"{writer_host}/tree")
+    cluster.run_command("cache", "create", f"{writer_host}/tree")
     content, truncated_cases = os.urandom(FILE_SIZE), []
     for name, action in ACTIONS.items():
         path = f"{writer_host}/tree/{name}"

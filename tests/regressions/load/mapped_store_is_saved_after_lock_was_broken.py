@@ -12,7 +12,9 @@ import signal
 import struct
 import time
 
-from record_harness import read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.load_cluster import run_test
+from harness.waiting import wait_or_fail
 
 INCREMENT_COUNT = 10
 
@@ -50,9 +52,9 @@ def test_counter(cluster, is_control):
             os._exit(3)
 
     child_id = cluster.start_child(run_first_host)
-    wait_until(
+    wait_or_fail(
         lambda: read_file(f"/proc/{child_id}/stat").rsplit(b")")[1].split()[0] == b"T",
-        "paused lock holder",
+        20, "paused lock holder", interval=0.02,
     )
     for _ in range(INCREMENT_COUNT):
         increment_counter(f"{second}/counter", not is_control)

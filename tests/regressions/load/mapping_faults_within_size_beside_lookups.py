@@ -7,7 +7,8 @@ import mmap
 import os
 import time
 
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
 
 STEP = 4096
 

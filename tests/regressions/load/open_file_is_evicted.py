@@ -8,7 +8,8 @@ import mmap
 import os
 import time
 
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
 
 ENTRY_SIZE, BUDGET_COUNT, HOLD_SECONDS = 16384, 1024, 0.2
 stored_count = memoryview(mmap.mmap(-1, 8)).cast("q")
@@ -25,7 +26,7 @@ def test_eviction(cluster, is_control):
     cluster.create_pool(is_remote=True)
     writer_host, reader_host = cluster.start_host(), cluster.start_host()
     os.mkdir(f"{writer_host}/tree")
-    cluster.run_poolfs(
+    cluster.run_command(
         "cache",
         "create",
         "--independent",

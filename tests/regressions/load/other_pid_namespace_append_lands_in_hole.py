@@ -6,8 +6,10 @@ is in the daemon's PID namespace.
 """
 import os
 
-from pid_namespace_harness import start_hosts
-from record_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.load_cluster import run_test
+from harness.waiting import wait_or_fail
+from pid_namespace_steps import start_hosts
 
 BLOCK_SIZE, ROUND_COUNT, RECORD = 4096, 10, b"appended record"
 
@@ -26,7 +28,7 @@ def test_append(cluster, is_control):
         appender = os.open(f"{first}/{index}", os.O_WRONLY | os.O_CREAT, 0o644)
         writer = os.open(f"{second}/{index}", os.O_WRONLY)
         os.pwrite(writer, b"b" * BLOCK_SIZE, BLOCK_SIZE)
-        wait_until(lambda: try_append(appender), "successful append")
+        wait_or_fail(lambda: try_append(appender), 20, "successful append", interval=0.02)
         os.pwrite(writer, b"a" * BLOCK_SIZE, 0)
         expected = b"a" * BLOCK_SIZE + b"b" * BLOCK_SIZE + RECORD
         lost_count += read_file(f"{second}/{index}") != expected

@@ -9,13 +9,14 @@ import os
 import sys
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):
     first, second = start_hosts(cluster, is_control)
-    write_file(f"{first}/log")
+    write_file(f"{first}/log", b"")
     confirmed_sizes, deadline = memoryview(mmap.mmap(-1, 24)).cast("Q"), time.monotonic() + 10
 
     def append_records(host, index, has_append_flag):

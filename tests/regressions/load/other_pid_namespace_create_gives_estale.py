@@ -8,8 +8,9 @@ import os
 import socket
 import stat
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def bind_socket(path):
@@ -19,7 +20,7 @@ def bind_socket(path):
 
 def test(cluster, is_control):
     first, second = start_hosts(cluster, is_control)
-    write_file(f"{second}/file")
+    write_file(f"{second}/file", b"")
     calls = {
         "mkfifo": (stat.S_IFIFO, os.mkfifo, errno.EEXIST),
         "mkdir": (stat.S_IFIFO, os.mkdir, errno.EEXIST),

@@ -7,8 +7,10 @@ import multiprocessing
 import os
 import signal
 
-from pid_namespace_harness import start_hosts
-from record_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.load_cluster import run_test
+from harness.waiting import wait_or_fail
+from pid_namespace_steps import start_hosts
 
 
 def read_process_state(process_id):
@@ -23,7 +25,12 @@ def start_blocked_child(cluster, function):
         function()
 
     child_id = cluster.start_child(run_function)
-    wait_until(lambda: is_started.value and read_process_state(child_id) != "R", "blocked call")
+    wait_or_fail(
+        lambda: is_started.value and read_process_state(child_id) != "R",
+        20,
+        "blocked call",
+        interval=0.02,
+    )
     return child_id
 
 
@@ -43,7 +50,9 @@ def test(cluster, is_control):
         os.mkdir(f"{second}/parent/old{index}")
         os.stat(f"old{index}")
         daemon.send_signal(signal.SIGSTOP)
-        wait_until(lambda: read_process_state(daemon.pid) == "T", "stopped daemon")
+        wait_or_fail(
+            lambda: read_process_state(daemon.pid) == "T", 20, "stopped daemon", interval=0.02
+        )
         os.rename(f"{second}/parent/old{index}", f"{second}/parent/new{index}")
         entering_id = start_blocked_child(cluster, enter_directory)
         creating_id = start_blocked_child(cluster, lambda: os.mkdir(f"unrelated{index}"))

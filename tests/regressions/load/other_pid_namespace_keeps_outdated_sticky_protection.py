@@ -4,9 +4,9 @@ fs.protected_regular no longer applies to the file's other name.
 """
 import os
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test
-from sticky_harness import can_write, create_protected_file, enable_regular_protection
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
+from sticky_steps import can_write, create_protected_file, enable_regular_protection
 
 
 def test(cluster, is_control):

@@ -6,13 +6,14 @@ has never had. Expected: success.
 import fcntl
 import os
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):
     first, second = start_hosts(cluster, is_control)
-    write_file(f"{first}/file")
+    write_file(f"{first}/file", b"")
     descriptor = os.open(f"{first}/file", os.O_RDWR)
     write_file(f"{second}/file", b"x" * 10000)
     fcntl.flock(descriptor, fcntl.LOCK_EX)

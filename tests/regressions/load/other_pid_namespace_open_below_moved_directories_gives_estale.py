@@ -10,8 +10,9 @@ import os
 import random
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):
@@ -19,7 +20,7 @@ def test(cluster, is_control):
     names = ["d0", "d1", "d2"]
     for name in ("left", "right", *names):
         os.mkdir(f"{mover}/{name}")
-        write_file(f"{mover}/{name}/file")
+        write_file(f"{mover}/{name}/file", b"")
 
     def move_unrelated_file():
         while True:

@@ -6,13 +6,14 @@ import errno
 import os
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):
     first, second = start_hosts(cluster, is_control)
-    write_file(f"{first}/x")
+    write_file(f"{first}/x", b"")
 
     def rename_file():
         while True:

@@ -7,8 +7,9 @@ import errno
 import os
 import subprocess
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):
@@ -16,7 +17,7 @@ def test(cluster, is_control):
     source, target = f"{mount}/first", f"{mount}/second"
     os.makedirs(f"{source}/scratch")
     subprocess.run(["mount", "-t", "tmpfs", "scratch", f"{source}/scratch"], check=True)
-    write_file(f"{source}/scratch/data")
+    write_file(f"{source}/scratch/data", b"")
 
     def look_up_repeatedly():
         while True:

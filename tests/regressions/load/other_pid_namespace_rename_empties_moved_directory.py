@@ -7,8 +7,8 @@ import errno
 import os
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 DURATION, MAX_ROUND_COUNT = 8, 2000
 

@@ -9,12 +9,13 @@ import os
 import sys
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def create_linked_file(path):
-    write_file(path)
+    write_file(path, b"")
     os.link(path, os.path.join(os.path.dirname(path), "../link"))
 
 

@@ -8,8 +8,9 @@ import multiprocessing
 import os
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def claim_job(host):
@@ -23,7 +24,7 @@ def claim_job(host):
 def test(cluster, is_control):
     first, second = start_hosts(cluster, is_control)
     os.mkdir(f"{first}/queue")
-    write_file(f"{first}/unrelated")
+    write_file(f"{first}/unrelated", b"")
     parent_connection, child_connection = multiprocessing.Pipe()
 
     def poll_status(host):
@@ -39,7 +40,7 @@ def test(cluster, is_control):
     cluster.start_child(claim_jobs)
     deadline, round_count = time.monotonic() + 5, 0
     while time.monotonic() < deadline:
-        write_file(f"{first}/queue/job")
+        write_file(f"{first}/queue/job", b"")
         round_count += 1
         parent_connection.send(True)
         if (success_count := claim_job(f"{first}/queue") + parent_connection.recv()) != 1:

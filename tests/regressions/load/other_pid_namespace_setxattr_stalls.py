@@ -5,13 +5,14 @@ outside the daemon's PID namespace.
 import os
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):
     path = f"{start_hosts(cluster, is_control, '--allow-other')[0]}/file"
-    write_file(path)
+    write_file(path, b"")
     descriptor = os.open(path, os.O_RDWR)
     for mode in (0o640, 0o600, 0o660):
         os.fchmod(descriptor, mode)

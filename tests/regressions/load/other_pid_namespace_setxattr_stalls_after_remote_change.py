@@ -5,14 +5,15 @@ timeout, also for a caller outside the daemon's PID namespace.
 import os
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):
     first, second = start_hosts(cluster, is_control, "--allow-other")
     for index in range(3):
-        write_file(f"{first}/{index}")
+        write_file(f"{first}/{index}", b"")
         descriptor = os.open(f"{first}/{index}", os.O_RDWR)
         os.fchmod(descriptor, 0o600)
         os.truncate(f"{second}/{index}", 1)

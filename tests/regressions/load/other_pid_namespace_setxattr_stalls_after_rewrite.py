@@ -5,8 +5,9 @@ also for a caller outside the daemon's PID namespace. No other host or mapping u
 import os
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def measure_setxattr(path, extend_file):

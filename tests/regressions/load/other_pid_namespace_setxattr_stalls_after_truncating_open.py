@@ -5,8 +5,9 @@ caller outside the daemon's PID namespace.
 import os
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):

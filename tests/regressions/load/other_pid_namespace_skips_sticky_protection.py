@@ -7,9 +7,10 @@ The daemon reads the level from a file of this test, which covers the sysctl in 
 import os
 import time
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
-from sticky_harness import enable_regular_protection
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
+from sticky_steps import enable_regular_protection
 
 
 def can_create(path):
@@ -25,8 +26,8 @@ def test(cluster, is_control):
     enable_regular_protection(cluster, first)
     os.mkdir(f"{second}/shared")
     os.chmod(f"{second}/shared", 0o1777)
-    write_file(f"{second}/unrelated")
-    write_file(f"{second}/shared/file")
+    write_file(f"{second}/unrelated", b"")
+    write_file(f"{second}/shared/file", b"")
     os.chown(f"{second}/shared/file", 1234, 1234)
 
     def poll_status():

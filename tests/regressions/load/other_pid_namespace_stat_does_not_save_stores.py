@@ -5,13 +5,14 @@ Another process looks up an unrelated name.
 import mmap
 import os
 
-from pid_namespace_harness import start_hosts
-from record_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):
     first, second = start_hosts(cluster, is_control)
-    write_file(f"{first}/unrelated")
+    write_file(f"{first}/unrelated", b"")
     write_file(f"{first}/file", bytes(8))
 
     def poll_status():

@@ -8,7 +8,8 @@ import os
 import signal
 import time
 
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
 
 CALLS = {
     "open(O_CREAT|O_EXCL)": lambda path: os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL),
@@ -26,7 +27,7 @@ def test_outage(cluster, is_control):
     cluster.create_pool(is_remote=True)
     first, second = cluster.start_host("--reconnect-timeout", "2s"), cluster.start_host()
     for index in range(len(CALLS)):
-        write_file(f"{first}/{index}") if is_control else os.mkdir(f"{first}/{index}")
+        write_file(f"{first}/{index}", b"") if is_control else os.mkdir(f"{first}/{index}")
         os.unlink(f"{second}/{index}") if is_control else os.rmdir(f"{second}/{index}")
     time.sleep(4)  # Longer than the documented lifetime of the kernel's state.
     cluster.server.send_signal(signal.SIGKILL)

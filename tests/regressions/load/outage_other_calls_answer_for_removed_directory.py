@@ -14,7 +14,8 @@ import subprocess
 import tempfile
 import time
 
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
 
 SYS_OPENAT2, AT_FDCWD = 437, -100
 C_LIBRARY = ctypes.CDLL(None, use_errno=True)
@@ -61,7 +62,7 @@ def test_outage(cluster, is_control):
     cluster.create_pool(is_remote=True)
     first, second = cluster.start_host("--reconnect-timeout", "2s"), cluster.start_host()
     for index in range(len(CALLS)):
-        write_file(f"{first}/{index}") if is_control else os.mkdir(f"{first}/{index}")
+        write_file(f"{first}/{index}", b"") if is_control else os.mkdir(f"{first}/{index}")
         os.unlink(f"{second}/{index}") if is_control else os.rmdir(f"{second}/{index}")
     time.sleep(4)  # Longer than the documented lifetime of the kernel's state.
     cluster.server.send_signal(signal.SIGKILL)

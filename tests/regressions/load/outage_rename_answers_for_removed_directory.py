@@ -10,7 +10,8 @@ import os
 import signal
 import time
 
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
 
 AT_FDCWD, RENAME_NOREPLACE, RENAME_EXCHANGE = -100, 1, 2
 C_LIBRARY = ctypes.CDLL(None, use_errno=True)
@@ -29,7 +30,7 @@ def test_outage(cluster, is_control):
     for index in range(len(CASES)):
         os.mkdir(f"{first}/kept{index}")
         for name in (f"source{index}", f"target{index}"):
-            write_file(f"{first}/{name}") if is_control else os.mkdir(f"{first}/{name}")
+            write_file(f"{first}/{name}", b"") if is_control else os.mkdir(f"{first}/{name}")
             os.unlink(f"{second}/{name}") if is_control else os.rmdir(f"{second}/{name}")
     time.sleep(4)  # Longer than the documented lifetime of the kernel's state.
     cluster.server.send_signal(signal.SIGKILL)

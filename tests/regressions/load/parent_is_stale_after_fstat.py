@@ -7,7 +7,7 @@ except with --control.
 import os
 import time
 
-from record_harness import run_test
+from harness.load_cluster import run_test
 
 
 def test(cluster, is_control):

@@ -9,7 +9,8 @@ import multiprocessing
 import os
 import time
 
-from record_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.load_cluster import run_test
 
 DIRECTORY_COUNT, STALL_SECONDS = 300, 1.5
 

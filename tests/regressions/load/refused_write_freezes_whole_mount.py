@@ -9,7 +9,8 @@ import mmap
 import os
 import time
 
-from record_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.load_cluster import run_test
 
 FILE_SIZE, WRITE_COUNT, STALL_SECONDS = 65536, 4, 1.5
 stall_count = memoryview(mmap.mmap(-1, 8)).cast("q")

@@ -6,7 +6,8 @@ other host has moved only the source.
 import errno
 import os
 
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
 
 ROUND_COUNT = 20
 
@@ -19,7 +20,7 @@ def test_rename(cluster, is_control):
         for name in ("staging", "ready", "published"):
             os.makedirs(f"{first}/{index}/{name}")
         os.mkdir(f"{first}/{index}/staging/source")
-        write_file(f"{first}/{index}/staging/source/file")
+        write_file(f"{first}/{index}/staging/source/file", b"")
         os.mkdir(f"{first}/{index}/{'published' if is_control else 'staging'}/target")
         os.rename(f"{second}/{index}/staging/source", f"{second}/{index}/ready/source")
         if not is_control:

@@ -11,7 +11,9 @@ import socket
 import threading
 import time
 
-from record_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from harness.waiting import wait_or_fail
 
 WORKER_COUNT, JOB_COUNT = 64, 50
 
@@ -52,12 +54,12 @@ def test(cluster, is_control):
     second = cluster.start_host()
     for index in range(WORKER_COUNT * JOB_COUNT):
         os.makedirs(f"{second}/{index // JOB_COUNT}", exist_ok=True)
-        write_file(f"{second}/{index // JOB_COUNT}/job{index}")
+        write_file(f"{second}/{index // JOB_COUNT}/job{index}", b"")
     first_claims, second_claims = (mmap.mmap(-1, WORKER_COUNT * JOB_COUNT) for _ in range(2))
     children = [
         cluster.start_child(claim_jobs, first, index, first_claims) for index in range(WORKER_COUNT)
     ]
-    wait_until(lambda: sum(first_claims[:]) > 300, "300 claims")
+    wait_or_fail(lambda: sum(first_claims[:]) > 300, 20, "300 claims", interval=0.02)
     os.kill(proxy_id, signal.SIGSTOP)
     children += [
         cluster.start_child(claim_jobs, second, index, second_claims)

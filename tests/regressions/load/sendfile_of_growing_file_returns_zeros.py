@@ -10,7 +10,8 @@ import shutil
 import sys
 import time
 
-from record_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.load_cluster import run_test
 
 
 def append_records(path):
@@ -33,7 +34,7 @@ def test(cluster, is_control):
     cluster.create_pool()
     reader, writer = cluster.start_host(), cluster.start_host()
     path, copy_path = f"{reader}/log", f"{cluster.directory}/copy"
-    write_file(path)
+    write_file(path, b"")
     cluster.start_child(append_records, path if "--local" in sys.argv else f"{writer}/log")
     cluster.start_child(poll_status, path)
     deadline, copy_count = time.monotonic() + 20, 0

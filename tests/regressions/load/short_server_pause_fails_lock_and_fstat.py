@@ -11,7 +11,8 @@ import random
 import signal
 import time
 
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
 
 PAUSE_COUNT = 25
 

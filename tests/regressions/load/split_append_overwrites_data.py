@@ -11,7 +11,8 @@ import os
 import sys
 import time
 
-from record_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.load_cluster import run_test
 
 
 def test(cluster, is_control):
@@ -33,7 +34,7 @@ def test(cluster, is_control):
 
     deadline, round_count = time.monotonic() + 40, 0
     while time.monotonic() < deadline:
-        write_file(f"{first}/log")
+        write_file(f"{first}/log", b"")
         should_stop[0] = small_size[0] = 0
         children = [cluster.start_child(append_small_records), cluster.start_child(poll_status)]
         descriptor = os.open(f"{first}/log", os.O_WRONLY | os.O_APPEND * is_control)

@@ -9,7 +9,7 @@ import signal
 import threading
 import time
 
-from record_harness import run_test
+from harness.load_cluster import run_test
 
 FILE_SIZE, STEP, ROUND_COUNT = 48 << 20, 1 << 20, 3
 

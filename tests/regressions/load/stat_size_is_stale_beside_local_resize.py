@@ -9,7 +9,8 @@ import os
 import random
 import time
 
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
 
 requested_size, finished_size = memoryview(mmap.mmap(-1, 8)).cast("q"), memoryview(
     mmap.mmap(-1, 8)
@@ -39,7 +40,7 @@ def resize_on_request(path):
 def test_size(cluster, is_control):
     cluster.create_pool()
     writer_host, reader_host = cluster.start_host(), cluster.start_host()
-    write_file(f"{writer_host}/file")
+    write_file(f"{writer_host}/file", b"")
     cluster.start_child(resize_on_request, f"{reader_host}/{'other' if is_control else 'file'}")
     writer, reader = os.open(f"{writer_host}/file", os.O_WRONLY), os.open(
         f"{reader_host}/file", os.O_RDONLY

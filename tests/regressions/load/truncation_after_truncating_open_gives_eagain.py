@@ -4,8 +4,9 @@ ftruncate(). With --control, it is in that namespace.
 """
 import os
 
-from pid_namespace_harness import start_hosts
-from record_harness import run_test, write_file
+from harness.files import write_file
+from harness.load_cluster import run_test
+from pid_namespace_steps import start_hosts
 
 
 def test(cluster, is_control):

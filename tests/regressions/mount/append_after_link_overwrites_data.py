@@ -5,7 +5,8 @@ is no link.
 """
 import os
 
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
 
 
 def test_append(cluster, is_control):

@@ -11,8 +11,10 @@ import os
 import struct
 import termios
 
-from handover_harness import start_lock_holder, wait_for_blocked_process, wait_for_exit
-from posix_harness import read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
+from handover_steps import start_lock_holder, wait_for_blocked_process, wait_for_exit
 
 APPEND_SIZES = (1, 20, 300, 3675, 5000)
 MAPPING_SIZE = 3 * 4096
@@ -63,7 +65,7 @@ def test_appends(cluster, is_control):
         os.fsync(file)
 
     load_pid = cluster.start_child(load_and_store)
-    wait_until(lambda: is_mapped[0], 20, "the mapping of `shared`")
+    wait_or_fail(lambda: is_mapped[0], 20, "the mapping of `shared`")
     wait_for_blocked_process(load_pid)
     for size in APPEND_SIZES:
         os.write(appender, b"x" * size)

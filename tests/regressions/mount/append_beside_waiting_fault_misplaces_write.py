@@ -11,8 +11,11 @@ import struct
 import termios
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_exit
-from posix_harness import SetupError, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
+from handover_steps import map_file, start_lock_holder, wait_for_exit
 
 
 def test_append(cluster, is_control):
@@ -38,7 +41,7 @@ def test_append(cluster, is_control):
         os.write(descriptor, b"def")
 
     cluster.start_child(load_byte)
-    wait_until(lambda: is_mapped[0], 20, "the mapping of `shared`")
+    wait_or_fail(lambda: is_mapped[0], 20, "the mapping of `shared`")
     time.sleep(1)
     with open(f"{third}/shared", "ab") as file:
         file.write(b"y" * 20)

@@ -5,7 +5,8 @@ given the kernel the new size. All calls are sequential. With --control, the sam
 import itertools
 import os
 
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
 
 SIZE_CHANGES = {
     "append": lambda writer, path: os.pwritev(writer, [b"L" * 10], 0, os.RWF_APPEND),

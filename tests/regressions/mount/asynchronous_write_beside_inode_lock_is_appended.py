@@ -6,8 +6,9 @@ new size. With --control, no other call runs.
 import os
 import threading
 
-from asynchronous_harness import AioWrite, delay_requests
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from asynchronous_steps import AioWrite, delay_requests
 
 ROUND_COUNT = 8
 

@@ -4,8 +4,9 @@ gone on to append the same bytes. With --control, it appends other bytes.
 """
 import os
 
-from asynchronous_harness import AioWrite, delay_requests
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from asynchronous_steps import AioWrite, delay_requests
 
 
 def test_write(cluster, is_control):

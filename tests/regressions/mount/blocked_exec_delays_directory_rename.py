@@ -10,8 +10,11 @@ import signal
 import socket
 import subprocess
 
-from handover_harness import wait_for_blocked_process
-from posix_harness import SetupError, get_errno_name, mount_tmpfs, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
+from handover_steps import wait_for_blocked_process
+from submount_steps import mount_tmpfs
 
 CLONE_NEWNS = 0x20000
 NAMES = ("job", "other")

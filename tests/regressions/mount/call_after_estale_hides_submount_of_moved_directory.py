@@ -8,14 +8,11 @@ fstat().
 import concurrent.futures
 import os
 
-from posix_harness import (
-    check_remote_renames,
-    get_errno_name,
-    mount_tmpfs,
-    run_test,
-    wait_until,
-    write_file,
-)
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.waiting import wait_or_fail
+from submount_steps import check_remote_renames, mount_tmpfs
 
 
 def test_move(cluster, is_control):
@@ -38,7 +35,7 @@ def test_move(cluster, is_control):
                 return executor.submit(get_errno_name, os.fstat, descriptor).result() == "ESTALE"
             return get_errno_name(os.fstat, descriptor) == "ESTALE"
 
-        wait_until(is_stale, 20, "ESTALE for the removed directory")
+        wait_or_fail(is_stale, 20, "ESTALE for the removed directory")
     os.rename(f"{second}/job", f"{second}/archive/job")
     path = f"{first}/archive/job"
     names = os.listdir(f"{path}/scratch")

@@ -4,8 +4,9 @@ uses the file, so msync must save the store (MAP4). With --control, there is no 
 """
 import os
 
-from fenced_store_harness import FencedMapping
-from posix_harness import read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from fenced_store_steps import FencedMapping
 
 
 def test_chmod(cluster, is_control):

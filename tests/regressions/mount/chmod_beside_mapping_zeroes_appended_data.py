@@ -10,7 +10,9 @@ import mmap
 import os
 import time
 
-from posix_harness import SetupError, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 LIBC.mmap.restype = ctypes.c_void_p

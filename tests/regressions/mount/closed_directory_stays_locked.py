@@ -9,7 +9,10 @@ import os
 import subprocess
 import time
 
-from posix_harness import get_errno_name, read_file, run_test, wait_until
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.waiting import wait_or_fail
 
 OPEN_DIRECTORY_COUNT, ROUND_COUNT = 500, 20
 
@@ -31,7 +34,7 @@ def count_failures(first, second, waiting_path, is_control):
     failure_count = 0
     for index in range(ROUND_COUNT):
         os.close(lock_directory(f"{first}/job{index}") if is_control else descriptors[index])
-        wait_until(lambda: int(read_file(waiting_path)) == 0, 20, "the reply to the RELEASEDIR")
+        wait_or_fail(lambda: int(read_file(waiting_path)) == 0, 20, "the reply to the RELEASEDIR")
         descriptor = os.open(f"{second}/job{index}", os.O_RDONLY)
         if get_errno_name(fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB):
             failure_count += 1
@@ -44,7 +47,6 @@ def test_close(cluster, is_control):
     connections = f"{cluster.directory}/connections"
     os.mkdir(connections)
     subprocess.run(["mount", "-t", "fusectl", "none", connections], check=True)
-    cluster.mount_points.append(connections)
     waiting_path = f"{connections}/{os.minor(os.stat(first).st_dev)}/waiting"
     if failure_count := count_failures(first, second, waiting_path, is_control):
         return f"{failure_count} of {ROUND_COUNT} flock() calls fail after the holder's close()"

@@ -9,7 +9,9 @@ import os
 import struct
 import time
 
-from posix_harness import get_errno_name, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 MAPPED_FILE_COUNT = 1000
 

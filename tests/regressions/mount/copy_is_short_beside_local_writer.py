@@ -8,7 +8,8 @@ import shutil
 import subprocess
 import time
 
-from mount_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def overwrite_header(path):

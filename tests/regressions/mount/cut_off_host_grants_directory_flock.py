@@ -7,7 +7,10 @@ import fcntl
 import os
 import signal
 
-from posix_harness import SetupError, run_test, try_flock, wait_until
+from harness.locks import try_flock
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
 
 
 def is_lock_refused(descriptor):
@@ -27,7 +30,7 @@ def test_directory_lock(cluster, is_control):
     holder = os.open(f"{second}/directory", os.O_RDONLY)
     fcntl.flock(holder, fcntl.LOCK_EX)
     try:
-        wait_until(lambda: is_lock_refused(contender), 20, "a refusal")
+        wait_or_fail(lambda: is_lock_refused(contender), 20, "a refusal")
     except SetupError:
         return "for 20 s, the host granted the exclusive flock that another host holds"
     cluster.server.send_signal(signal.SIGCONT)
@@ -40,7 +43,7 @@ def test_directory_lock(cluster, is_control):
     fcntl.flock(contender, fcntl.LOCK_UN)
     if not is_control:
         cluster.server.send_signal(signal.SIGSTOP)
-        wait_until(lambda: is_lock_refused(contender), 20, "a refusal in the second outage")
+        wait_or_fail(lambda: is_lock_refused(contender), 20, "a refusal in the second outage")
         cluster.server.send_signal(signal.SIGCONT)
     if not try_flock(contender, fcntl.LOCK_EX, 30):
         return "the host did not grant the free lock within 30 s after the second outage"

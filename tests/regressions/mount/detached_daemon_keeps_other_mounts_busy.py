@@ -6,12 +6,16 @@ With --control, the mount is not detached.
 import os
 import subprocess
 
-from posix_harness import SetupError, expire_mount, read_file, run_test, wait_until
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
+from submount_steps import expire_mount
 
 
 def test_exit(cluster, is_control):
     first, second = cluster.start_hosts(2)
-    wait_until(lambda: b"mounted" in read_file(f"{second}.log"), 30, "the start of the daemon")
+    wait_or_fail(lambda: b"mounted" in read_file(f"{second}.log"), 30, "the start of the daemon")
     os.open(f"{first}/file", os.O_RDWR | os.O_CREAT)
     if not is_control:
         subprocess.run(["umount", "--lazy", first], check=True, timeout=30)

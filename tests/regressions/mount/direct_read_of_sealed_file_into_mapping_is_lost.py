@@ -3,7 +3,8 @@
 file with O_DIRECT while another process maps the target. With --control, the base file is not
 sealed.
 """
-from posix_harness import read_base_file_into_mapping, run_test
+from harness.mount_cluster import run_test
+from direct_read_steps import read_base_file_into_mapping
 
 run_test(
     lambda cluster, is_control: read_base_file_into_mapping(cluster, not is_control, True), "tcp"

@@ -6,7 +6,7 @@ import fcntl
 import os
 import time
 
-from mount_harness import run_test
+from harness.mount_cluster import run_test
 
 
 def rename_repeatedly(path):

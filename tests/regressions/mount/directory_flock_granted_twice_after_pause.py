@@ -8,7 +8,9 @@ import fcntl
 import os
 import time
 
-from posix_harness import SetupError, run_test, try_flock
+from harness.locks import try_flock
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
 
 
 def test_directory_lock(cluster, is_control):

@@ -8,7 +8,9 @@ import os
 import signal
 import time
 
-from posix_harness import get_errno_name, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def try_lock_repeatedly(path, end_path):

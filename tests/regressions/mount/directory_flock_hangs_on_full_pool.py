@@ -6,7 +6,9 @@ import fcntl
 import os
 import signal
 
-from posix_harness import get_errno_name, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def lock_directory(path):

@@ -6,8 +6,9 @@ import fcntl
 import os
 import signal
 
-from full_records_harness import MKFS_OPTIONS, use_all_records
-from posix_harness import get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from full_records_steps import MKFS_OPTIONS, use_all_records
 
 
 def lock_directories(host):

@@ -9,7 +9,10 @@ import random
 import signal
 import time
 
-from posix_harness import SetupError, run_test, try_flock, wait_until
+from harness.locks import try_flock
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
 
 HOST_COUNT, LEASE_SECONDS, DURATION_SECONDS = 6, 2, 40
 
@@ -54,7 +57,7 @@ def test_directory_lock(cluster, is_control):
         end_time = time.monotonic() + outage_seconds
         if not is_control:
             cluster.server.send_signal(signal.SIGSTOP)
-            wait_until(lambda: all(map(is_lock_refused, descriptors)), 20, "the refusals")
+            wait_or_fail(lambda: all(map(is_lock_refused, descriptors)), 20, "the refusals")
         contenders = [os.open(f"{mapped}/{index}", os.O_RDONLY) for index in range(HOST_COUNT)]
         time.sleep(max(0, end_time - time.monotonic()))
         cluster.server.send_signal(signal.SIGCONT)

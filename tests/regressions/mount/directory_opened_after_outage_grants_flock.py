@@ -9,7 +9,8 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from posix_harness import run_test, try_flock
+from harness.locks import try_flock
+from harness.mount_cluster import run_test
 
 HOST_COUNT, LEASE_SECONDS, ROUND_COUNT = 6, 2, 6
 

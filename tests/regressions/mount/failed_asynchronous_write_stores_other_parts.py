@@ -5,8 +5,11 @@ an error must store nothing. With --control, neither MiB has reserved blocks.
 import errno
 import os
 
-from asynchronous_harness import AioWrite
-from posix_harness import SetupError, get_errno_name, read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
+from asynchronous_steps import AioWrite
 
 PART_SIZE = 1 << 20
 

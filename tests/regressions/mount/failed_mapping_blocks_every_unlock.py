@@ -9,7 +9,10 @@ import mmap
 import os
 import time
 
-from posix_harness import get_errno_name, run_test, try_flock, write_file
+from harness.files import write_file
+from harness.locks import try_flock
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def test_unlock(cluster, is_control):

@@ -2,8 +2,9 @@
 """A host is fenced after a store, and then faults on another page. No other host changes the file,
 so msync must save the store (MAP4). With --control, there is no fence.
 """
-from fenced_store_harness import FencedMapping
-from posix_harness import read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from fenced_store_steps import FencedMapping
 
 
 def test_fault(cluster, is_control):

@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import time
 
-from mount_harness import run_test
+from harness.mount_cluster import run_test
 
 
 def test_fault(cluster, is_control):

@@ -5,8 +5,9 @@ fallocate in turn (MAP7). With --control, the pool is not filled.
 import mmap
 import os
 
-from full_records_harness import MKFS_OPTIONS, use_all_records
-from posix_harness import read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from full_records_steps import MKFS_OPTIONS, use_all_records
 
 FILE_SIZE = 1 << 20
 

@@ -6,8 +6,9 @@ must save the store (MAP4). With --control, there is no pwrite().
 import ctypes
 import os
 
-from fenced_store_harness import PAGE_SIZE, FencedMapping
-from posix_harness import read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from fenced_store_steps import PAGE_SIZE, FencedMapping
 
 
 def test_local_write(cluster, is_control):

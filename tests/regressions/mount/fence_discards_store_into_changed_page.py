@@ -5,8 +5,10 @@ loss from a rename. With --control, there is no fence.
 """
 import os
 
-from fenced_store_harness import FencedMapping
-from posix_harness import get_errno_name, read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from fenced_store_steps import FencedMapping
 
 
 def test_stat(cluster, is_control):

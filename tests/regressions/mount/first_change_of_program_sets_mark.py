@@ -5,7 +5,9 @@ it succeeds, and the other host's execve gives ETXTBSY. With --control, nothing 
 import os
 import subprocess
 
-from posix_harness import get_errno_name, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 CHANGES = {
     "write": lambda descriptor: os.write(descriptor, b"x"),

@@ -9,7 +9,8 @@ import os
 import struct
 import time
 
-from posix_harness import get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def cycle_files(first, second):

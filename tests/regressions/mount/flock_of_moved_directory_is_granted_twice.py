@@ -8,7 +8,9 @@ file is renamed.
 import fcntl
 import os
 
-from posix_harness import run_test, try_flock, write_file
+from harness.files import write_file
+from harness.locks import try_flock
+from harness.mount_cluster import run_test
 
 
 def rename_repeatedly(root):

@@ -8,7 +8,8 @@ import collections
 import concurrent.futures
 import os
 
-from posix_harness import get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 DIRECTORY_COUNT, DEPTH = 256, 96
 

@@ -8,7 +8,9 @@ import os
 import statistics
 import time
 
-from posix_harness import SetupError, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
 
 PUNCH_HOLE_KEEP_SIZE = 3
 PAGE_SIZE = 4096

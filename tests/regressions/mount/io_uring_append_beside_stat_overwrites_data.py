@@ -6,8 +6,9 @@ import os
 import threading
 import time
 
-from asynchronous_harness import IORING_OP_WRITE, Ring, delay_requests
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from asynchronous_steps import IORING_OP_WRITE, Ring, delay_requests
 
 
 def test_append(cluster, is_control):

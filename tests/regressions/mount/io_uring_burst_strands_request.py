@@ -7,8 +7,10 @@ import errno
 import os
 import signal
 
-from handover_harness import wait_for_blocked_process, wait_for_exit
-from posix_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
+from handover_steps import wait_for_blocked_process, wait_for_exit
 
 PARAMETER_PATH = "/sys/module/fuse/parameters/enable_uring"
 
@@ -24,7 +26,7 @@ def test_burst(cluster, is_control):
     has_uring = os.path.exists(PARAMETER_PATH) and read_file(PARAMETER_PATH).strip() == b"Y"
     cluster.arguments.transport = "uring" if has_uring and not is_control else "dev"
     (mount,) = cluster.start_hosts(1, mount_options=["--reconnect-timeout", "never"])
-    wait_until(lambda: b"mounted" in read_file(f"{mount}.log"), 30, "the start of all queues")
+    wait_or_fail(lambda: b"mounted" in read_file(f"{mount}.log"), 30, "the start of all queues")
     descriptor = os.open(mount, os.O_RDONLY)
     os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
     cluster.server.send_signal(signal.SIGSTOP)

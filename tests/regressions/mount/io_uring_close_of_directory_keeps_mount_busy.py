@@ -6,7 +6,11 @@ The transport is io_uring if the kernel offers it. With --control, it is /dev/fu
 import fcntl
 import os
 
-from posix_harness import SetupError, expire_mount, read_file, run_test, wait_until
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
+from submount_steps import expire_mount
 
 PARAMETER_PATH = "/sys/module/fuse/parameters/enable_uring"
 
@@ -23,18 +27,18 @@ def test_close(cluster, is_control):
     # The daemons inherit this CPU.
     os.sched_setaffinity(0, {cpus[0]})
     first, second = cluster.start_hosts(2)
-    wait_until(lambda: b"mounted" in read_file(f"{first}.log"), 30, "the start of all queues")
+    wait_or_fail(lambda: b"mounted" in read_file(f"{first}.log"), 30, "the start of all queues")
     fcntl.flock(os.open(second, os.O_RDONLY), fcntl.LOCK_EX)
     descriptor = os.open(first, os.O_RDONLY)
     status = os.fstat(descriptor)
-    wait_until(lambda: has_kernel_lock(status), 30, "the daemon's lock of the directory")
+    wait_or_fail(lambda: has_kernel_lock(status), 30, "the daemon's lock of the directory")
     cluster.pause_host(0)
     os.sched_setaffinity(0, {cpus[-1]})
     os.close(descriptor)
     if (error_name := expire_mount(first)) != "EAGAIN":
         raise SetupError(f"the first umount with MNT_EXPIRE gives {error_name}")
     cluster.resume_host(0)
-    wait_until(lambda: not has_kernel_lock(status), 30, "the daemon's close of the directory")
+    wait_or_fail(lambda: not has_kernel_lock(status), 30, "the daemon's close of the directory")
     if error_name := expire_mount(first):
         return f"the daemon has used the mount after the close: umount gives {error_name}"
 

@@ -9,7 +9,11 @@ import os
 import subprocess
 import time
 
-from posix_harness import SetupError, get_errno_name, read_file, run_test, wait_until
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
 
 PARAMETER_PATH = "/sys/module/fuse/parameters/enable_uring"
 CLOSED_DIRECTORY_COUNT, PROCESS_COUNT, DURATION = 40, 3, 15
@@ -59,7 +63,7 @@ def test_close(cluster, is_control):
         # The daemon inherits this CPU.
         os.sched_setaffinity(0, {cpus[(os.getpid() + mount_count) % len(cpus)]})
         root = cluster.add_host()
-        wait_until(lambda: b"mounted" in read_file(f"{root}.log"), 30, "the start of all queues")
+        wait_or_fail(lambda: b"mounted" in read_file(f"{root}.log"), 30, "the start of all queues")
         if failure_count := count_failed_processes(cluster, root):
             return f"open() fails in {failure_count} processes on mount {mount_count}"
         subprocess.run(["umount", "--lazy", root], check=True, timeout=10)

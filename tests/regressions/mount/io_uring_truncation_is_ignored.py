@@ -5,8 +5,9 @@ failed. With --control, there is no write.
 import errno
 import os
 
-from asynchronous_harness import IORING_OP_FTRUNCATE, IORING_OP_WRITE, Ring
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from asynchronous_steps import IORING_OP_FTRUNCATE, IORING_OP_WRITE, Ring
 
 
 def test_truncation(cluster, is_control):

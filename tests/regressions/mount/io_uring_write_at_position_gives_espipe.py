@@ -2,8 +2,8 @@
 """Two io_uring writes at the file position succeed (P2). With --control, they pass offsets."""
 import os
 
-from asynchronous_harness import IORING_OP_WRITE, Ring
-from posix_harness import run_test
+from harness.mount_cluster import run_test
+from asynchronous_steps import IORING_OP_WRITE, Ring
 
 
 def test_writes(cluster, is_control):

@@ -4,8 +4,9 @@ With --control, this host has extended the file.
 """
 import os
 
-from asynchronous_harness import IORING_OP_WRITE, Ring
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from asynchronous_steps import IORING_OP_WRITE, Ring
 
 
 def test_write(cluster, is_control):

@@ -8,7 +8,10 @@ import os
 import subprocess
 import time
 
-from posix_harness import get_errno_name, run_test, wait_until, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.waiting import wait_or_fail
 
 DURATION = 10
 
@@ -31,7 +34,7 @@ def test_kill(cluster, is_control):
     while time.monotonic() < deadline:
         has_started = mmap.mmap(-1, 1)
         pid = cluster.start_child(repeat_call, has_started, (os.stat, job) if is_control else call)
-        wait_until(lambda: has_started[0], 20, "the first call")
+        wait_or_fail(lambda: has_started[0], 20, "the first call")
         cluster.kill_child(pid)
         kill_count += 1
         if (names := os.listdir(scratch)) != ["file"]:

@@ -6,8 +6,10 @@ import os
 import signal
 import subprocess
 
-from handover_harness import wait_for_blocked_process
-from posix_harness import get_errno_name, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from handover_steps import wait_for_blocked_process
 
 
 def remove_directory(path):

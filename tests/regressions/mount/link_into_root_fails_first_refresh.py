@@ -6,7 +6,10 @@ calls succeed. With --control, the link is created in a subdirectory.
 import errno
 import os
 
-from posix_harness import SetupError, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
 
 
 def seek_to_end(descriptor):
@@ -22,7 +25,7 @@ def link_file(descriptor, directory):
 
 def start_blocked_call(cluster, function, *arguments):
     pid = cluster.start_child(function, *arguments)
-    wait_until(
+    wait_or_fail(
         lambda: read_file(f"/proc/{pid}/wchan").startswith((b"request_wait", b"fuse_", b"__fuse_")),
         30,
         f"the request of {function.__name__}()",

@@ -5,7 +5,9 @@ succeed. With --control, the new name is in a subdirectory. Needs fs.protected_h
 import os
 import time
 
-from posix_harness import get_errno_name, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def test_link(cluster, is_control):

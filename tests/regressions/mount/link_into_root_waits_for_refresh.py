@@ -8,7 +8,8 @@ import glob
 import os
 import time
 
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
 
 
 def is_waiting_for_directory_lock(pid):

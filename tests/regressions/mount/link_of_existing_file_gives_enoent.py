@@ -6,7 +6,9 @@ file.
 import os
 import time
 
-from posix_harness import get_errno_name, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def link_repeatedly(source, target):

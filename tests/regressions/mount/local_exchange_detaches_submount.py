@@ -6,7 +6,8 @@ The exchange succeeds after the unmount. With --control, there is no tmpfs.
 import ctypes
 import os
 
-from posix_harness import check_refused_renames, mount_tmpfs, run_test, unmount_tmpfs
+from harness.mount_cluster import run_test
+from submount_steps import check_refused_renames, mount_tmpfs, unmount_tmpfs
 
 AT_FDCWD = -100
 RENAME_EXCHANGE = 2

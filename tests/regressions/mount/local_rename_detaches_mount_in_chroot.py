@@ -10,7 +10,9 @@ import signal
 import socket
 import subprocess
 
-from posix_harness import SetupError, check_refused_renames, mount_tmpfs, run_test
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from submount_steps import check_refused_renames, mount_tmpfs
 
 CLONE_NEWNS, MNT_DETACH = 0x20000, 2
 

@@ -10,15 +10,11 @@ import os
 import signal
 import subprocess
 
-from posix_harness import (
-    SetupError,
-    check_refused_renames,
-    get_errno_name,
-    mount_tmpfs,
-    run_test,
-    unmount_tmpfs,
-    wait_until,
-)
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
+from submount_steps import check_refused_renames, mount_tmpfs, unmount_tmpfs
 
 CLONE_NEWNS = 0x20000
 RENAME_COUNT = 300
@@ -42,7 +38,7 @@ def test(cluster, is_control):
         os.rename(f"{first}/unrelated", f"{first}/renamed")
         mount_tmpfs(scratch)
         shared_state[0] = MOUNTED
-        wait_until(lambda: shared_state[0] == CHECKED, 90, "the refused renames")
+        wait_or_fail(lambda: shared_state[0] == CHECKED, 90, "the refused renames")
         unmount_tmpfs(scratch)
         shared_state[0] = UNMOUNTED
         signal.pause()
@@ -59,7 +55,7 @@ def test(cluster, is_control):
     reader_pids = [cluster.start_child(look_up_repeatedly) for _ in range(2)]
     if not is_control:
         holder_pid = cluster.start_child(hold_mount)
-        wait_until(lambda: shared_state[0] == MOUNTED, 30, "the mount of the tmpfs")
+        wait_or_fail(lambda: shared_state[0] == MOUNTED, 30, "the mount of the tmpfs")
         directory, empty_directory = f"{first}/name 1000", f"{first}/renamed"
         tmpfs_path = f"/proc/{holder_pid}/root{scratch}"
         for source, target in (
@@ -70,7 +66,7 @@ def test(cluster, is_control):
             if failure := check_refused_renames(source, target, tmpfs_path):
                 return failure
         shared_state[0] = CHECKED
-        wait_until(lambda: shared_state[0] == UNMOUNTED, 30, "the unmount of the tmpfs")
+        wait_or_fail(lambda: shared_state[0] == UNMOUNTED, 30, "the unmount of the tmpfs")
     for index in range(1000, 1000 + RENAME_COUNT):
         os.rename(f"{first}/name {index}", f"{first}/name {index + 1}")
         shared_index[0] = index + 1

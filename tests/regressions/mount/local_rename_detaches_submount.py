@@ -5,15 +5,10 @@ file. The rename succeeds after the unmount. With --control, there is no tmpfs.
 """
 import os
 
-from posix_harness import (
-    check_refused_renames,
-    get_errno_name,
-    mount_tmpfs,
-    read_file,
-    run_test,
-    unmount_tmpfs,
-    write_file,
-)
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from submount_steps import check_refused_renames, mount_tmpfs, unmount_tmpfs
 
 
 def test(cluster, is_control):

@@ -8,7 +8,9 @@ import os
 import signal
 import time
 
-from posix_harness import SetupError, run_test, wait_until
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
 
 PROGRAM_COUNT, ROUND_COUNT, HOLD_SECONDS, TIMEOUT = 4, 3, 0.2, 60
 
@@ -59,10 +61,10 @@ def check_cancellation(cluster, first, second):
     holder = os.open(f"{first}/other", os.O_RDONLY)
     fcntl.flock(holder, fcntl.LOCK_EX)
     contender = os.open(f"{second}/other", os.O_RDONLY)
-    wait_until(is_daemon_waiting, 30, "the wait of the first daemon")
+    wait_or_fail(is_daemon_waiting, 30, "the wait of the first daemon")
     os.close(contender)
     try:
-        wait_until(lambda: not is_daemon_waiting(), 30, "the end of that wait")
+        wait_or_fail(lambda: not is_daemon_waiting(), 30, "the end of that wait")
     except SetupError:
         return "the daemon waits for a lock that no other host needs"
 

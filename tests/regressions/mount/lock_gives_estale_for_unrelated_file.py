@@ -11,7 +11,9 @@ import os
 import random
 import time
 
-from posix_harness import SetupError, get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
 
 DURATION_SECONDS = 10
 LOG_COUNT = 3

@@ -8,7 +8,8 @@ import os
 import signal
 import threading
 
-from posix_harness import get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def test_close(cluster, is_control):

@@ -5,8 +5,8 @@ A record that the other host then appends must stay (P1). With --control, the mo
 """
 import os
 
-from delayed_read_harness import find_zeroed_record_after_shrink, look_up_path, start_waiting_call
-from posix_harness import run_test
+from harness.mount_cluster import run_test
+from delayed_read_steps import find_zeroed_record_after_shrink, look_up_path, start_waiting_call
 
 
 def test_lookup(cluster, is_control):

@@ -3,8 +3,8 @@
 other appends again, and this one writes to a later page. Both records must stay (P1). With
 --control, the lookup is that of the directory.
 """
-from delayed_read_harness import find_zeroed_records
-from posix_harness import run_test
+from harness.mount_cluster import run_test
+from delayed_read_steps import find_zeroed_records
 
 
 def test_lookup(cluster, is_control):

@@ -10,7 +10,9 @@ import os
 import struct
 import time
 
-from posix_harness import SetupError, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
 
 # The kernel needs several milliseconds to drop these pages.
 CACHED_SIZE = 128 << 20

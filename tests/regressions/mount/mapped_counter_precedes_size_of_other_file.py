@@ -7,7 +7,8 @@ import ctypes
 import mmap
 import os
 
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 PAGE_SIZE = 4096
 TURN_COUNT = 12

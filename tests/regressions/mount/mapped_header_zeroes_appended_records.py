@@ -9,7 +9,10 @@ import os
 import random
 import time
 
-from posix_harness import SetupError, get_errno_name, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
 
 WORKER_COUNT, RECORD_COUNT, MAX_ROUND_COUNT = 6, 40, 50
 

@@ -5,7 +5,8 @@ move succeeds after the unmount. With --control, there is no tmpfs.
 """
 import os
 
-from posix_harness import check_refused_renames, mount_tmpfs, run_test, unmount_tmpfs
+from harness.mount_cluster import run_test
+from submount_steps import check_refused_renames, mount_tmpfs, unmount_tmpfs
 
 
 def test_moves(cluster, is_control):

@@ -8,7 +8,10 @@ import mmap
 import os
 import time
 
-from posix_harness import SetupError, run_test, wait_until, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
 
 libc = ctypes.CDLL(None)
 
@@ -36,7 +39,7 @@ def test(cluster, is_control):
         if libc.pthread_mutex_init(mutex, attributes) or libc.pthread_mutex_lock(mutex):
             return 1
         progress[0] = 1
-        wait_until(lambda: progress[2], 90, "the request to unlock")
+        wait_or_fail(lambda: progress[2], 90, "the request to unlock")
         return libc.pthread_mutex_unlock(mutex)
 
     def wait_for_mutex():
@@ -44,9 +47,9 @@ def test(cluster, is_control):
         progress[1] = 1
 
     holder_pid = cluster.start_child(hold_mutex)
-    wait_until(lambda: progress[0], 20, "the first lock")
+    wait_or_fail(lambda: progress[0], 20, "the first lock")
     waiter_pid = cluster.start_child(wait_for_mutex)
-    wait_until(lambda: is_waiting_for_futex(waiter_pid), 60, "the futex wait")
+    wait_or_fail(lambda: is_waiting_for_futex(waiter_pid), 60, "the futex wait")
     progress[2] = 1
     if status := cluster.wait_for_child(holder_pid):
         raise SetupError(f"the holder exited with status {status}")

@@ -5,13 +5,9 @@ after the unmount. With --control, there is no tmpfs.
 """
 import os
 
-from posix_harness import (
-    check_refused_renames,
-    get_errno_name,
-    mount_tmpfs,
-    run_test,
-    unmount_tmpfs,
-)
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from submount_steps import check_refused_renames, mount_tmpfs, unmount_tmpfs
 
 
 def test(cluster, is_control):

@@ -6,7 +6,8 @@ open O_RDWR and has mapped it earlier. With --control, the older process has clo
 import mmap
 import os
 
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def load_first_byte(path):

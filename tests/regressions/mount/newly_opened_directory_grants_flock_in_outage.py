@@ -8,7 +8,8 @@ import os
 import signal
 import time
 
-from posix_harness import run_test, try_flock
+from harness.locks import try_flock
+from harness.mount_cluster import run_test
 
 
 def test_directory_lock(cluster, is_control):

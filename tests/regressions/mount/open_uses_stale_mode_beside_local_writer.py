@@ -6,7 +6,9 @@ another file.
 import os
 import time
 
-from posix_harness import get_errno_name, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 ROUND_COUNT = 200
 

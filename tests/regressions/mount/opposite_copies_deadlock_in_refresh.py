@@ -8,7 +8,8 @@ import os
 import signal
 import time
 
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def copy_content(source, target):

@@ -6,7 +6,8 @@ path to that directory which ends with `/.` must give an error other than EEXIST
 import ctypes
 import os
 
-from posix_harness import get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 IN_MODIFY = 2
 libc = ctypes.CDLL(None, use_errno=True)

@@ -6,7 +6,9 @@ host takes the directory's flock. The first host must refuse it to its old descr
 import fcntl
 import os
 
-from posix_harness import SetupError, run_test, try_flock
+from harness.locks import try_flock
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
 
 
 def test_directory_lock(cluster, is_control):

@@ -7,8 +7,9 @@ import fcntl
 import os
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_exit
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from handover_steps import map_file, start_lock_holder, wait_for_exit
 
 
 def test_paused_holder(cluster, is_control):

@@ -11,7 +11,9 @@ import signal
 import subprocess
 import time
 
-from posix_harness import SetupError, get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
 
 PROGRAM = b"#!/bin/sh\nexit 0\n"
 LARGE_FILE_SIZE = 16 << 20  # Exceeds the readahead of a fault.

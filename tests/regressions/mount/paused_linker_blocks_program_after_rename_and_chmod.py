@@ -10,7 +10,9 @@ import signal
 import subprocess
 import time
 
-from posix_harness import SetupError, get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
 
 PROGRAM = b"#!/bin/sh\nexit 0\n"
 START_TIMEOUT_SECONDS = 15

@@ -13,7 +13,9 @@ import shutil
 import signal
 import subprocess
 
-from posix_harness import SetupError, read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
 
 PROGRAM = read_file(shutil.which("sleep")) + bytes(8192)
 MS_SYNC = 4

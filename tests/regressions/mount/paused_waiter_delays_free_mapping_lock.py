@@ -4,8 +4,9 @@ Expected: a fault on host C gets the free lock within 9 s (LCK5: 250 ms). With -
 """
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_exit
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from handover_steps import map_file, start_lock_holder, wait_for_exit
 
 
 def test_delay(cluster, is_control):

@@ -8,8 +8,11 @@ import mmap
 import os
 import signal
 
-from handover_harness import map_file, wait_for_exit
-from posix_harness import SetupError, run_test, wait_until, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
+from handover_steps import map_file, wait_for_exit
 
 FILE_COUNT = 40
 
@@ -25,7 +28,7 @@ def test_prefetch(cluster, is_control):
         for mapping in mappings[host_index::2]:
             mapping[0] = 1
         is_ready[host_index] = 1
-        wait_until(lambda: is_ready[1 - host_index], 20, "the stores of the other host")
+        wait_or_fail(lambda: is_ready[1 - host_index], 20, "the stores of the other host")
         for mapping in [] if is_control else mappings[1 - host_index:: 2]:
             mapping.madvise(mmap.MADV_WILLNEED)
         return int(not all(mapping[0] for mapping in mappings[1 - host_index:: 2]))

@@ -8,7 +8,8 @@ import errno
 import os
 import struct
 
-from posix_harness import SetupError, run_test
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
 
 libc = ctypes.CDLL(None, use_errno=True)
 SYS_LANDLOCK_CREATE_RULESET, SYS_LANDLOCK_RESTRICT_SELF = 444, 446

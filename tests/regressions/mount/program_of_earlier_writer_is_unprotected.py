@@ -6,7 +6,10 @@ file has an execute bit at the open.
 import os
 import subprocess
 
-from posix_harness import get_errno_name, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.waiting import wait_or_fail
 
 CHANGES = {
     "write": lambda descriptor: os.write(descriptor, b"x"),
@@ -26,7 +29,7 @@ def check_start(first, second, mode, is_write_first):
         step()
     error = get_errno_name(subprocess.run, [f"{second}/{name}"])
     os.close(descriptor)
-    wait_until(lambda: not get_errno_name(subprocess.run, [f"{second}/{name}"]), 30, "a run")
+    wait_or_fail(lambda: not get_errno_name(subprocess.run, [f"{second}/{name}"]), 30, "a run")
     if error != "ETXTBSY":
         yield f"execve gave {error} with is_write_first={is_write_first}"
 
@@ -41,7 +44,9 @@ def check_change(first, second, mode, name):
         error = get_errno_name(CHANGES[name], descriptor)
         if error != "ETXTBSY" or read_file(f"{second}/{name}") != content:
             yield f"{name} of a running program gave {error}, or changed it"
-    wait_until(lambda: not get_errno_name(CHANGES[name], descriptor), 30, f"{name} after the exit")
+    wait_or_fail(
+        lambda: not get_errno_name(CHANGES[name], descriptor), 30, f"{name} after the exit"
+    )
 
 
 def test_earlier_writer(cluster, is_control):

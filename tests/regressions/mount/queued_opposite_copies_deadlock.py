@@ -6,7 +6,9 @@ pause. With --control, the truncations run on the same host.
 import os
 import signal
 
-from posix_harness import read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
 
 
 def copy_content(source, target):
@@ -18,7 +20,9 @@ def test_copies(cluster, is_control):
 
     def start_blocked_call(kernel_function, *call):
         pid = cluster.start_child(*call)
-        wait_until(lambda: kernel_function in read_file(f"/proc/{pid}/stack"), 30, "a blocked call")
+        wait_or_fail(
+            lambda: kernel_function in read_file(f"/proc/{pid}/stack"), 30, "a blocked call"
+        )
         return pid
 
     for name in "ab":

@@ -7,7 +7,9 @@ must then succeed, and a descriptor of the renamed directory must still list its
 import os
 import time
 
-from posix_harness import get_errno_name, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 DURATION, MAX_ROUND_COUNT = 8, 2000
 CALLS = {

@@ -7,7 +7,9 @@ directory must have that path (MNT4). With --control, the second host renames on
 import os
 import time
 
-from posix_harness import check_remote_renames, mount_tmpfs, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from submount_steps import check_remote_renames, mount_tmpfs
 
 DURATION, RENAME_COUNT = 8, 200
 

@@ -7,7 +7,8 @@ second host has renamed `current`. A descriptor of the renamed directory must st
 import os
 import time
 
-from posix_harness import get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 DURATION, MAX_ROUND_COUNT = 8, 2000
 

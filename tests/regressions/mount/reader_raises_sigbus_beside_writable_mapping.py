@@ -5,7 +5,8 @@ host has the file open O_RDWR. With --control, it has the file open O_WRONLY.
 import mmap
 import os
 
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def load_first_byte(path):

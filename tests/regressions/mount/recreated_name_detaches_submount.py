@@ -6,7 +6,8 @@ tmpfs.
 """
 import os
 
-from posix_harness import check_refused_renames, mount_tmpfs, run_test, unmount_tmpfs
+from harness.mount_cluster import run_test
+from submount_steps import check_refused_renames, mount_tmpfs, unmount_tmpfs
 
 LOOKUP_PROCESS_COUNT = 2
 

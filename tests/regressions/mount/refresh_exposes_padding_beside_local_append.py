@@ -5,8 +5,9 @@ cache must never have zeros in place of a record (P2). With --control, there is 
 import os
 import time
 
-from posix_harness import run_test, write_file
-from sendfile_harness import append_locally, poll_status
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from sendfile_steps import append_locally, poll_status
 
 
 def read_cached_bytes(descriptor, offset, size, pipe):

@@ -8,7 +8,8 @@ import mmap
 import os
 import time
 
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 confirmed_size = memoryview(mmap.mmap(-1, 8)).cast("q")
 

@@ -7,8 +7,10 @@ write is left out.
 import os
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_exit
-from posix_harness import get_errno_name, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from handover_steps import map_file, start_lock_holder, wait_for_exit
 
 
 def test_refresh(cluster, is_control):

@@ -8,16 +8,16 @@ import os
 import signal
 import subprocess
 
-from posix_harness import (
-    SetupError,
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
+from submount_steps import (
     check_refused_renames,
     check_remote_renames,
-    get_errno_name,
     mount_tmpfs,
-    run_test,
     wait_for_mount_mark,
-    wait_until,
-    write_file,
 )
 
 CLONE_NEWNS = 0x20000
@@ -54,7 +54,7 @@ def check_container(cluster, first, second):
 
     pid = cluster.start_child(run_container)
     scratch = f"/proc/{pid}/root{work}/scratch"
-    wait_until(lambda: os.path.exists(f"{scratch}/data"), 30, "the container's tmpfs")
+    wait_or_fail(lambda: os.path.exists(f"{scratch}/data"), 30, "the container's tmpfs")
     if failure := wait_for_mount_mark(f"{second}/container"):
         return failure
     for mount in (second, first):

@@ -4,7 +4,8 @@ new parent. The rename must fail with EISDIR. With --control, the other host cre
 """
 import os
 
-from posix_harness import get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def test_rename(cluster, is_control):

@@ -6,14 +6,11 @@ With --control, A is not paused.
 import os
 import time
 
-from posix_harness import (
-    SetupError,
-    get_errno_name,
-    mount_tmpfs,
-    read_file,
-    run_test,
-    wait_for_mount_mark,
-)
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
+from submount_steps import mount_tmpfs, wait_for_mount_mark
 
 
 def test_rename(cluster, is_control):

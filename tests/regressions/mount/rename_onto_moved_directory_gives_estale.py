@@ -4,7 +4,9 @@ process renames across directories. With --control, there is no such process.
 """
 import os
 
-from posix_harness import get_errno_name, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def rename_repeatedly(host):

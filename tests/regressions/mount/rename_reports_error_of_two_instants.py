@@ -7,7 +7,8 @@ import collections
 import os
 import time
 
-from posix_harness import get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 DURATION = 5
 

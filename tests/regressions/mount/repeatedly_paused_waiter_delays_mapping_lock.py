@@ -5,8 +5,9 @@ while that holder is paused, five times. Expected: B's sixth pause delays a faul
 """
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_blocked_process
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from handover_steps import map_file, start_lock_holder, wait_for_blocked_process
 
 PAUSE_COUNT = 6
 

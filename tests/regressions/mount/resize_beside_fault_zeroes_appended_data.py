@@ -6,8 +6,9 @@ first.
 import ctypes
 import os
 
-from delayed_read_harness import DelayedStore, start_blocked_call
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from delayed_read_steps import DelayedStore, start_blocked_call
 
 PUNCH_HOLE = 3
 

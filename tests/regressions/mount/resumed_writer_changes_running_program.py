@@ -6,7 +6,9 @@ written before the pause.
 import os
 import subprocess
 
-from posix_harness import get_errno_name, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def test_resumed_writer(cluster, is_control):

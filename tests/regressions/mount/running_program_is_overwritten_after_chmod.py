@@ -7,14 +7,16 @@ import os
 import shutil
 import subprocess
 
-from posix_harness import get_errno_name, run_test, wait_until
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.waiting import wait_or_fail
 
 
 def test(cluster, is_control):
     first, second = cluster.start_hosts(2)
     path = f"{second}/sleep"
     shutil.copy(shutil.which("sleep"), path)
-    wait_until(lambda: not get_errno_name(subprocess.run, [f"{first}/sleep", "0"]), 20, "a run")
+    wait_or_fail(lambda: not get_errno_name(subprocess.run, [f"{first}/sleep", "0"]), 20, "a run")
     program = subprocess.Popen([f"{first}/sleep", "60"])
     try:
         os.chmod(path, 0o755 if is_control else 0o644)

@@ -10,7 +10,8 @@ import re
 import signal
 import subprocess
 
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
 
 CALL_COUNT = 1000
 

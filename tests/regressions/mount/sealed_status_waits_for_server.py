@@ -5,7 +5,10 @@ that GETATTR while its server is paused. With --control, the server keeps runnin
 import os
 import signal
 
-from posix_harness import SetupError, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
 
 
 def test_status(cluster, is_control):
@@ -21,7 +24,7 @@ def test_status(cluster, is_control):
     try:
         pid = cluster.start_child(lambda: int(os.fstat(descriptor).st_size != len(b"content")))
         # The child stays a zombie until wait_for_child(), and its exit needs no server.
-        wait_until(lambda: b") Z " in read_file(f"/proc/{pid}/stat"), 20, "the end of fstat()")
+        wait_or_fail(lambda: b") Z " in read_file(f"/proc/{pid}/stat"), 20, "the end of fstat()")
     except SetupError:
         return "fstat() of a sealed file waited for the paused server"
     finally:

@@ -8,7 +8,8 @@ import os
 import random
 import time
 
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def test(cluster, is_control):

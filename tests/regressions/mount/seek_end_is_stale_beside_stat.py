@@ -5,7 +5,8 @@ MNT5), also while other processes call fstat on the file. With --control, they u
 import os
 import time
 
-from mount_harness import read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
 
 
 def poll_status(path):

@@ -4,8 +4,8 @@ With --control, only the other host appends.
 """
 import os
 
-from posix_harness import run_test
-from sendfile_harness import find_zeros_in_copies
+from harness.mount_cluster import run_test
+from sendfile_steps import find_zeros_in_copies
 
 
 def test_copies(cluster, is_control):

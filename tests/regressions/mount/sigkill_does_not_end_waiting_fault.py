@@ -6,8 +6,9 @@ import os
 import signal
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_exit
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from handover_steps import map_file, start_lock_holder, wait_for_exit
 
 
 def test_kill(cluster, is_control):

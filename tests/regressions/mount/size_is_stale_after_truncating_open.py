@@ -6,7 +6,8 @@ import os
 import random
 import time
 
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
 
 
 def test(cluster, is_control):

@@ -11,7 +11,9 @@ import os
 import select
 import struct
 
-from posix_harness import SetupError, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
 
 libc = ctypes.CDLL(None, use_errno=True)
 SECCOMP_NUMBER, FADVISE_NUMBER = {"x86_64": (317, 221), "aarch64": (277, 223)}[os.uname().machine]

@@ -8,9 +8,10 @@ import os
 import socket
 import threading
 
-from asynchronous_harness import IORING_OP_WRITE, Ring
-from posix_harness import read_file, run_test, write_file
-from proxy_harness import PausableProxy
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.proxy import PausableProxy
+from asynchronous_steps import IORING_OP_WRITE, Ring
 
 PART_SIZE = 1 << 20
 DELAY_SECONDS = 8

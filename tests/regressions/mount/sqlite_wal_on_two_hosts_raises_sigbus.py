@@ -7,7 +7,7 @@ import os
 import signal
 import sqlite3
 
-from posix_harness import run_test
+from harness.mount_cluster import run_test
 
 
 def keep_database_open(path, journal_mode, pipe):

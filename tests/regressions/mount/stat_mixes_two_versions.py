@@ -7,7 +7,9 @@ import os
 import random
 import time
 
-from posix_harness import SetupError, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
 
 
 def change_size(path):

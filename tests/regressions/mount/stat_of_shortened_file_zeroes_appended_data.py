@@ -5,8 +5,8 @@ stat() is killed. With --control, there is no stat().
 """
 import os
 
-from delayed_read_harness import find_zeroed_record_after_shrink, start_waiting_call
-from posix_harness import run_test
+from harness.mount_cluster import run_test
+from delayed_read_steps import find_zeroed_record_after_shrink, start_waiting_call
 
 
 def test_stat(cluster, is_control):

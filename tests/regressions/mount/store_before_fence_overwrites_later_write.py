@@ -2,8 +2,9 @@
 """A host is fenced after a store, and another host then writes that byte. The write must stay (P1),
 and msync must fail (MAP6). With --control, there is neither a fence nor a write.
 """
-from fenced_store_harness import FencedMapping
-from posix_harness import read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from fenced_store_steps import FencedMapping
 
 
 def test_write(cluster, is_control):

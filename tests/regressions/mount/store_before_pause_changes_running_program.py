@@ -8,7 +8,10 @@ import os
 import subprocess
 import time
 
-from posix_harness import get_errno_name, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.waiting import wait_or_fail
 
 
 def test_resumed_mapping(cluster, is_control):
@@ -35,7 +38,7 @@ def test_resumed_mapping(cluster, is_control):
     def start_program():
         programs.append(subprocess.Popen([f"{second}/program"], stdin=subprocess.PIPE))
 
-    wait_until(lambda: get_errno_name(start_program) is None, 40, "the start of the program")
+    wait_or_fail(lambda: get_errno_name(start_program) is None, 40, "the start of the program")
     with programs[0]:
         content = read_file(f"{second}/program")
         cluster.resume_host(0)

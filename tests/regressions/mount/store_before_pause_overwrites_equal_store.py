@@ -6,8 +6,9 @@ Expected: B's last store stays after A has resumed (P1). With --control, A is no
 import mmap
 import time
 
-from fenced_store_harness import FencedMapping
-from posix_harness import read_file, run_test
+from harness.files import read_file
+from harness.mount_cluster import run_test
+from fenced_store_steps import FencedMapping
 
 
 def store_twice(path):

@@ -5,7 +5,9 @@ must have that record, not a mix of the two (P2). With --control, fstat precedes
 import mmap
 import os
 
-from posix_harness import get_errno_name, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def test_store(cluster, is_control):

@@ -6,8 +6,10 @@ With --control, the server resumes instead.
 import os
 import signal
 
-from handover_harness import wait_for_blocked_process, wait_for_exit
-from posix_harness import SetupError, get_errno_name, run_test
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
+from handover_steps import wait_for_blocked_process, wait_for_exit
 
 CALLS = (os.unlink, os.mkdir) * 4
 

@@ -10,8 +10,9 @@ import mmap
 import os
 import signal
 
-from handover_harness import wait_for_blocked_process, wait_for_exit
-from posix_harness import run_test, wait_until
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
+from handover_steps import wait_for_blocked_process, wait_for_exit
 
 DOCUMENTED_ERRORS = {"ENOTCONN", "ECONNABORTED", "EIO", "ECANCELED", "EINTR"}
 ROUND_COUNT = 10
@@ -51,7 +52,7 @@ def test_termination(cluster, is_control):
             for pid in pids:
                 wait_for_blocked_process(pid)
         else:
-            wait_until(lambda: all(success_flags[:]), 30, "the first call of each process")
+            wait_or_fail(lambda: all(success_flags[:]), 30, "the first call of each process")
         cluster.daemons[index].send_signal(signal.SIGKILL if is_control else signal.SIGTERM)
         error_counts.update(errno.errorcode[wait_for_exit(cluster, pid, 40)] for pid in pids)
         cluster.server.send_signal(signal.SIGCONT)

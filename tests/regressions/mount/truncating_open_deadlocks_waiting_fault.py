@@ -9,8 +9,10 @@ import mmap
 import os
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_exit
-from posix_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
+from handover_steps import map_file, start_lock_holder, wait_for_exit
 
 
 def test_truncating_open(cluster, is_control):
@@ -31,7 +33,7 @@ def test_truncating_open(cluster, is_control):
         fcntl.flock(os.open(f"{second}/unrelated", os.O_RDONLY), fcntl.LOCK_EX)
 
     pids = {"fault": cluster.start_child(load_byte)}
-    wait_until(lambda: is_mapped[0], 20, "the mapping of `shared`")
+    wait_or_fail(lambda: is_mapped[0], 20, "the mapping of `shared`")
     time.sleep(1)
     if not is_control:
         with open(f"{third}/shared", "ab") as file:

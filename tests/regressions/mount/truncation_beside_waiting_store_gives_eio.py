@@ -7,8 +7,12 @@ import mmap
 import os
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_blocked_process, wait_for_exit
-from posix_harness import SetupError, get_errno_name, run_test, wait_until, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
+from harness.waiting import wait_or_fail
+from handover_steps import map_file, start_lock_holder, wait_for_blocked_process, wait_for_exit
 
 ROUND_COUNT = 10
 
@@ -33,11 +37,11 @@ def test_truncation(cluster, is_control):
             mapping = map_file(f"{second}/{index}")
             state[0] = 1
             mapping[1] = 2
-            wait_until(lambda: state[0] == 2, 30, "the truncation")
+            wait_or_fail(lambda: state[0] == 2, 30, "the truncation")
             return int(get_errno_name(mapping.flush) is not None)
 
         store_pid = cluster.start_child(store_and_save)
-        wait_until(lambda: state[0], 20, "the mapping")
+        wait_or_fail(lambda: state[0], 20, "the mapping")
         wait_for_blocked_process(store_pid)
         if not is_control:
             truncation_pid = cluster.start_child(os.truncate, f"{second}/{index}", 5000)

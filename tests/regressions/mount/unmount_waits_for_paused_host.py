@@ -8,8 +8,10 @@ import mmap
 import os
 import subprocess
 
-from handover_harness import map_file, start_lock_holder, wait_for_blocked_process
-from posix_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
+from handover_steps import map_file, start_lock_holder, wait_for_blocked_process
 
 # The daemon's own descriptors can make an attempt fail with EBUSY.
 UNMOUNT_SCRIPT = 'for _ in $(seq 100); do umount "$0" && exit; sleep 0.1; done; exit 1'
@@ -28,7 +30,7 @@ def test_unmount(cluster, is_control):
         return mapping[0]
 
     load_pid = cluster.start_child(load_byte)
-    wait_until(lambda: is_mapped[0], 20, "the mapping of `shared`")
+    wait_or_fail(lambda: is_mapped[0], 20, "the mapping of `shared`")
     wait_for_blocked_process(load_pid)
     if not is_control:
         with open(f"{third}/shared", "ab") as file:

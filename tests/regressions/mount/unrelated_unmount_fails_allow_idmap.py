@@ -5,7 +5,7 @@ listed it, which a preloaded library does. With --control, nothing is unmounted.
 import os
 import subprocess
 
-from posix_harness import run_test
+from harness.mount_cluster import run_test
 
 LIBRARY_SOURCE = b"""
 #define _GNU_SOURCE

@@ -6,8 +6,10 @@ while the next fault waits for A. Expected: that `open` returns. With --control,
 import mmap
 import os
 
-from handover_harness import start_lock_holder, wait_for_exit
-from posix_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
+from handover_steps import start_lock_holder, wait_for_exit
 
 PAGE_COUNT = 1 << 20
 
@@ -31,7 +33,7 @@ def test_invalidation(cluster, is_control):
         os.open(f"{second}/shared", os.O_RDWR)
 
     cluster.start_child(load_pages)
-    wait_until(lambda: has_pages[0], 50, "the loads")
+    wait_or_fail(lambda: has_pages[0], 50, "the loads")
     if (status := wait_for_exit(cluster, cluster.start_child(open_file), 30)) != 0:
         return f"the open on host B has the exit status {status} after 30 s"
 

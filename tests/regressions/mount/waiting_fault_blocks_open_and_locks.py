@@ -9,8 +9,10 @@ import mmap
 import os
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_exit, wait_for_blocked_process
-from posix_harness import read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
+from handover_steps import map_file, start_lock_holder, wait_for_blocked_process, wait_for_exit
 
 SIZES = (101, 50, 80, 9000, 3000, 60)
 
@@ -52,7 +54,7 @@ def test_waiting_fault(cluster, is_control):
         return pid
 
     load_pid = cluster.start_child(load_byte)
-    wait_until(lambda: is_mapped[0], 20, "the mapping of `shared`")
+    wait_or_fail(lambda: is_mapped[0], 20, "the mapping of `shared`")
     wait_for_call(load_pid)
     for size in SIZES:
         os.truncate(f"{third}/shared", size)

@@ -7,8 +7,10 @@ import mmap
 import os
 import time
 
-from handover_harness import map_file, start_lock_holder, wait_for_exit
-from posix_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
+from handover_steps import map_file, start_lock_holder, wait_for_exit
 
 
 def test_other_files(cluster, is_control):
@@ -25,7 +27,7 @@ def test_other_files(cluster, is_control):
             time.sleep(0.01)
 
     pid = cluster.start_child(poll_mapping)
-    wait_until(lambda: is_mapped[0], 20, "the load from `unrelated`")
+    wait_or_fail(lambda: is_mapped[0], 20, "the load from `unrelated`")
     if not is_control:
         cluster.pause_host(0)
     is_loading = mmap.mmap(-1, 1)
@@ -36,7 +38,7 @@ def test_other_files(cluster, is_control):
         return mapping[0]
 
     cluster.start_child(load_byte)
-    wait_until(lambda: is_loading[0], 20, "the mapping of `shared`")
+    wait_or_fail(lambda: is_loading[0], 20, "the mapping of `shared`")
     time.sleep(1)
     with open(f"{third}/shared", "ab") as file:
         file.write(b"x")

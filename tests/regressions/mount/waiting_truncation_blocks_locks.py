@@ -7,8 +7,10 @@ import fcntl
 import mmap
 import os
 
-from handover_harness import map_file, start_lock_holder, wait_for_blocked_process, wait_for_exit
-from posix_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.waiting import wait_or_fail
+from handover_steps import map_file, start_lock_holder, wait_for_blocked_process, wait_for_exit
 
 
 def test_waiting_truncation(cluster, is_control):
@@ -29,7 +31,7 @@ def test_waiting_truncation(cluster, is_control):
         fcntl.flock(os.open(f"{second}/unrelated", os.O_RDONLY), fcntl.LOCK_EX)
 
     load_pid = cluster.start_child(load_byte)
-    wait_until(lambda: is_mapped[0], 20, "the mapping of `shared`")
+    wait_or_fail(lambda: is_mapped[0], 20, "the mapping of `shared`")
     wait_for_blocked_process(load_pid)
     truncation_pid = cluster.start_child(os.truncate, f"{second}/shared", 50)
     wait_for_blocked_process(truncation_pid)

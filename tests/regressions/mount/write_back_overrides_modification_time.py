@@ -5,7 +5,8 @@ local file system. With --control, the host of the mapping sets it.
 import mmap
 import os
 
-from posix_harness import run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
 
 
 def test_time(cluster, is_control):

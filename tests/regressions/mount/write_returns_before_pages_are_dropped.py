@@ -7,8 +7,10 @@ import ctypes
 import glob
 import os
 
-from handover_harness import map_file, wait_for_exit
-from posix_harness import SetupError, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.verdict import SetupError
+from handover_steps import map_file, wait_for_exit
 
 libc = ctypes.CDLL(None, use_errno=True)
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT, WAIT_ALL = 17, 0x4206, 0x4207, 0x40000000

@@ -6,7 +6,9 @@ must then fail (LCK3). With --control, the second range starts at byte 11.
 import fcntl
 import os
 
-from posix_harness import get_errno_name, run_test, write_file
+from harness.files import write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 
 def test_broken_lock(cluster, is_control):

@@ -7,7 +7,8 @@ import mmap
 import os
 import time
 
-from posix_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
 
 ROUND_COUNT, RECORD_COUNT, HEADER, RECORD = 10, 200, b"header..", b"record.."
 

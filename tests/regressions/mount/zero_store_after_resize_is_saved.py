@@ -7,7 +7,9 @@ import ctypes
 import mmap
 import os
 
-from posix_harness import get_errno_name, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
 
 PUNCH_HOLE = 3
 

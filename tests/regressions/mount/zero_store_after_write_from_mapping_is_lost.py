@@ -8,7 +8,10 @@ import mmap
 import os
 import time
 
-from posix_harness import SetupError, get_errno_name, read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.mount_cluster import run_test
+from harness.system_calls import get_errno_name
+from harness.verdict import SetupError
 
 PUNCH_HOLE_KEEP_SIZE = 3
 SIZE = 4096

@@ -5,7 +5,8 @@ import errno
 import mmap
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 # The checksums of 64 MiB take one write, and this file needs a second one.
 CONTENT = os.urandom((70 << 20) + 123)
@@ -19,10 +20,10 @@ def check_behaviour(fixture):
     url, _ = fixture.serve_pool(pool)
     fixture.mount_pool(url)
     for expected in ("added checksums", "needs no checksums added"):
-        result = fixture.run_poolfs("upgrade", "--base-checksums", url, check=False)
+        result = fixture.run_command("upgrade", "--base-checksums", url, check=False)
         if result.returncode != 0 or expected not in result.stdout:
             return f"upgrade prints {result.stdout} {result.stderr}"
-    fixture.run_poolfs("fsck", url)
+    fixture.run_command("fsck", url)
     fixture.export_pool(url)
     for location in (pool, url):
         if read_file(fixture.mount_pool(location) + "/a-large") != CONTENT:

@@ -5,7 +5,8 @@ The control has no ACL.
 import os
 import struct
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 # user::rw-, user:1234:rw-, group::---, mask::rw-, other::---
 ACL_ENTRIES = ((1, 6, -1), (2, 6, 1234), (4, 0, -1), (16, 6, -1), (32, 0, -1))

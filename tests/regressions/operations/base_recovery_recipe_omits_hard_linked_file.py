@@ -6,7 +6,8 @@ link.
 import os
 import subprocess
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

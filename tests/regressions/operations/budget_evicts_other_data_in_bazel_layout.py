@@ -4,7 +4,9 @@ cas/xx/DIGEST. With --control, the archive is one level deeper."""
 import hashlib
 import os
 
-from operator_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def store_blob(directory, content):
@@ -16,7 +18,7 @@ def store_blob(directory, content):
 
 def check_behaviour(fixture):
     tree = fixture.mount_pool(fixture.create_pool("pool")) + "/cache"
-    fixture.run_poolfs("cache", "create", tree, "--max-size", "16M")
+    fixture.run_command("cache", "create", tree, "--max-size", "16M")
     fixture_path = store_blob(tree + "/packages" * fixture.is_control + "/store-1.0/testdata", b"x")
     entry_path = store_blob(tree + "/bazel", b"entry")
 

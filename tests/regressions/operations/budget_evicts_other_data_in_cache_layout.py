@@ -4,7 +4,9 @@ layout within two levels of the tree's root. With --control, the archive is one 
 import hashlib
 import os
 
-from operator_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def store_object(directory, content):
@@ -17,7 +19,7 @@ def store_object(directory, content):
 
 def check_behaviour(fixture):
     tree = fixture.mount_pool(fixture.create_pool("pool")) + "/cache"
-    fixture.run_poolfs("cache", "create", tree, "--max-size", "16M")
+    fixture.run_command("cache", "create", tree, "--max-size", "16M")
     directory = tree + "/packages" * fixture.is_control + "/store-1.0/testdata"
     paths = [store_object(directory, b"fixture %d" % index) for index in range(20)]
     entries = [store_object(tree + "/bazel/cas", os.urandom(256 << 10)) for _ in range(64)]

@@ -4,7 +4,11 @@
 
 A process has its working directory in the copy. With --control, that is outside the copy.
 """
-from operations_harness import run_test
-from sandbox_harness import replace_beside_sandbox
+from harness.operator_cluster import run_test
+from sandbox_steps import replace_beside_sandbox
 
-run_test(lambda fixture: replace_beside_sandbox(fixture, is_busy=not fixture.is_control))
+run_test(
+    lambda fixture: replace_beside_sandbox(fixture, is_busy=not fixture.is_control),
+    timeout=45,
+    command_timeout=30,
+)

@@ -6,14 +6,16 @@ import random
 import threading
 import time
 
-from operator_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):
     pool = fixture.create_pool("pool", size="256M")
     roots = [fixture.mount_pool(pool), fixture.mount_pool(fixture.serve_pool(pool)[0])]
     create = ("cache", "create", f"{roots[0]}/cache", "--independent", "--max-size", "200M")
-    fixture.run_poolfs(*create)
+    fixture.run_command(*create)
     is_stopped = threading.Event()
 
     def change_files(root):
@@ -27,7 +29,7 @@ def check_behaviour(fixture):
     for _ in range(4):
         time.sleep(1)
         if not fixture.is_control:
-            fixture.run_poolfs(*create)
+            fixture.run_command(*create)
     is_stopped.set()
     for thread in threads:
         thread.join()

@@ -7,7 +7,9 @@ import errno
 import os
 import signal
 
-from operator_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def get_errno_name(function, *arguments, **options):

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """`fsck --repair` must restore a flipped bit in the checksum file of an upgraded pool whose data
 heap is full (OPS10). With --control, the heap is not filled."""
-from checksum_file_harness import create_upgraded_pool, is_base_file_readable
-from full_pool_harness import fill_data_heap
-from operator_harness import read_file, run_test
-from records_harness import write_bytes
+from harness.files import read_file
+from harness.operator_cluster import run_test
+from harness.records import write_bytes
+from checksum_file_steps import create_upgraded_pool, is_base_file_readable
+from full_pool_steps import fill_data_heap
 
 
 def check_behaviour(fixture):
@@ -13,7 +14,7 @@ def check_behaviour(fixture):
     if not fixture.is_control:
         fill_data_heap(f"{root}/filler")
     write_bytes(pool, offset, bytes([read_file(pool)[offset] ^ 1]))
-    result = fixture.run_poolfs("fsck", "--repair", pool, check=False)
+    result = fixture.run_command("fsck", "--repair", pool, check=False)
     if result.returncode != 0 or not is_base_file_readable(root):
         return f"fsck --repair exits with {result.returncode}: {result.stdout}"
 

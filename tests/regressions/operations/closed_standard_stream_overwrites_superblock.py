@@ -4,7 +4,8 @@ import os
 import subprocess
 import time
 
-from operations_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -16,7 +17,7 @@ def check_behaviour(fixture):
         fixture.unmount_pool(mount_point)
         arguments = [mount_point, "--fuse-transport", "dev"] if command == "mount" else []
         closed = [] if fixture.is_control else descriptors
-        result = fixture.run_poolfs(
+        result = fixture.run_command(
             command,
             pool,
             *arguments,
@@ -26,7 +27,7 @@ def check_behaviour(fixture):
         if command == "mount":
             subprocess.run(["umount", "-l", mount_point], stderr=subprocess.DEVNULL, timeout=10)
             time.sleep(1)
-        check = fixture.run_poolfs("fsck", pool, check=False)
+        check = fixture.run_command("fsck", pool, check=False)
         if check.returncode == 1:
             with open(pool, "rb") as file:
                 print(command, closed, check.stderr.strip(), file.read(70))
@@ -36,4 +37,4 @@ def check_behaviour(fixture):
     return failures and "the pool is damaged after " + "; ".join(failures)
 
 
-run_test(check_behaviour)
+run_test(check_behaviour, timeout=45, command_timeout=30)

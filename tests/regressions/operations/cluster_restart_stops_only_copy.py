@@ -5,7 +5,8 @@ starts that one before it stops the other. In the control, no replica is dead.
 import os
 import signal
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -13,7 +14,7 @@ def check_behaviour(fixture):
     if not fixture.is_control:
         os.kill(int(read_file(farm + "/server.1.pid")), signal.SIGKILL)
     write_file(farm + "/host0/file", b"saved")
-    fixture.run_poolfs("cluster", "restart", farm, "--server")
+    fixture.run_command("cluster", "restart", farm, "--server")
     # A server writes its pid file when it starts.
     times = [os.stat(f"{farm}/{name}.pid").st_mtime_ns for name in ("server", "server.1")]
     if not fixture.is_control and times[0] < times[1]:

@@ -4,7 +4,8 @@ The control has the token and one copy."""
 import os
 import subprocess
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -15,12 +16,12 @@ def check_behaviour(fixture):
     options += [f"--{kind}-option=--token-file={token}" for kind in ("server", "mount")]
     options += ["--replicas", "1" if fixture.is_control else "2"]
     try:
-        result = fixture.run_poolfs("cluster", "up", directory, *options, check=False, timeout=20)
+        result = fixture.run_command("cluster", "up", directory, *options, check=False, timeout=20)
         return result.stderr if result.returncode != 0 else None
     except subprocess.TimeoutExpired:
         return "`cluster up` has not returned after 20 s"
     finally:
-        fixture.run_poolfs("cluster", "down", directory, check=False)
+        fixture.run_command("cluster", "down", directory, check=False)
 
 
 run_test(check_behaviour)

@@ -3,7 +3,8 @@
 --control, there is one pruner."""
 import os
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 ROUND_COUNT = 5
 ENTRY_COUNT = 200
@@ -17,7 +18,7 @@ def check_behaviour(fixture):
     for round_index in range(ROUND_COUNT):
         writer = fixture.mount_pool(pool)
         tree = f"{writer}/cache{round_index}"
-        fixture.run_poolfs("cache", "create", tree, "--independent")
+        fixture.run_command("cache", "create", tree, "--independent")
         # The order in which a pruner removes the links depends on the schedule of its scan.
         for link_index in range(LINK_COUNT):
             os.mkdir(f"{tree}/{link_index}")

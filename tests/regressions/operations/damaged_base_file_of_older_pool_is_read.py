@@ -6,7 +6,8 @@ import mmap
 import os
 import subprocess
 
-from operator_harness import read_file, run_test
+from harness.files import read_file
+from harness.operator_cluster import run_test
 
 ARCHIVE = os.path.join(os.path.dirname(__file__), "../../format/version2.mapped.tar.gz")
 CONTENT = "".join(f"{number}\n" for number in range(1, 1001)).encode()
@@ -15,7 +16,7 @@ CONTENT = "".join(f"{number}\n" for number in range(1, 1001)).encode()
 def check_behaviour(fixture):
     subprocess.run(["tar", "-xzf", ARCHIVE, "-C", fixture.directory], check=True)
     pool = fixture.get_path("pool")
-    fixture.run_poolfs("upgrade", pool)
+    fixture.run_command("upgrade", pool)
     with open(pool, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
         # All four files of the base image have this content.
         for _ in range(0 if fixture.is_control else 4):

@@ -3,21 +3,23 @@
 With --control, the record is intact."""
 import os
 
-from operator_harness import run_test, wait_until, write_file
-from records_harness import TREE_KIND, damage_record
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.records import TREE_KIND, damage_record
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):
     for is_remote in (False, True):
         pool = fixture.create_pool(f"pool{is_remote}", size="32M")
         root = fixture.mount_pool(pool)
-        fixture.run_poolfs("cache", "create", f"{root}/cache", "--independent", "--max-size", "4M")
+        fixture.run_command("cache", "create", f"{root}/cache", "--independent", "--max-size", "4M")
         fixture.unmount_pool(root)
         if not fixture.is_control:
             damage_record(pool, TREE_KIND, lambda record: record[9] == 0)
         location = fixture.serve_pool(pool)[0] if is_remote else pool
         root = fixture.mount_pool(location)
-        result = fixture.run_poolfs(
+        result = fixture.run_command(
             "cache", "create", f"{root}/cache", "--max-size", "4M", check=False
         )
         if result.returncode != 0:
@@ -27,7 +29,7 @@ def check_behaviour(fixture):
         if not wait_until(lambda: len(os.listdir(f"{root}/cache")) <= 12, 60):
             return "the tree exceeds its budget, and nothing is evicted"
         fixture.unmount_pool(root)
-        fixture.run_poolfs("fsck", "--repair", location)
+        fixture.run_command("fsck", "--repair", location)
 
 
 run_test(check_behaviour, timeout=280)

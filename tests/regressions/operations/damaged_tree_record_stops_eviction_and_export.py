@@ -6,8 +6,10 @@ import itertools
 import json
 import os
 
-from operator_harness import read_file, run_test, wait_until, write_file
-from records_harness import TREE_KIND, damage_record
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.records import TREE_KIND, damage_record
+from harness.waiting import wait_until
 
 FILE_SIZE = 100 * 4096
 
@@ -15,8 +17,8 @@ FILE_SIZE = 100 * 4096
 def create_damaged_pool(fixture, is_remote, tree_index, is_usage_record):
     pool = fixture.create_pool(f"pool{len(fixture.processes)}", size="32M")
     root = fixture.mount_pool(pool)
-    fixture.run_poolfs("cache", "create", f"{root}/unused")
-    fixture.run_poolfs("cache", "create", f"{root}/cache", "--independent", "--max-size", "4M")
+    fixture.run_command("cache", "create", f"{root}/unused")
+    fixture.run_command("cache", "create", f"{root}/cache", "--independent", "--max-size", "4M")
     write_file(f"{root}/cache/entry", b"saved content".ljust(FILE_SIZE))
     fixture.unmount_pool(root)
     if not fixture.is_control:
@@ -30,7 +32,7 @@ def check_use(fixture, pool):
     result = fixture.export_pool(pool, check=False)
     if b"saved content" not in read_file(fixture.get_path("backup.tar")):
         return f"export writes no file: {result.stderr}"
-    status = fixture.run_poolfs("status", pool, "--json", check=False)
+    status = fixture.run_command("status", pool, "--json", check=False)
     if len(json.loads(status.stdout)["cache_trees"]) != 2:
         return "status does not list both trees"
     for command in (result, status):
@@ -43,11 +45,11 @@ def check_use(fixture, pool):
         return "the tree exceeds its budget, and nothing is evicted"
     os.rmdir(f"{root}/unused")
     fixture.unmount_pool(root)
-    fixture.run_poolfs("fsck", "--repair", pool)
+    fixture.run_command("fsck", "--repair", pool)
 
 
 def check_repair(fixture, pool):
-    result = fixture.run_poolfs("fsck", "--repair", pool, check=False)
+    result = fixture.run_command("fsck", "--repair", pool, check=False)
     if result.returncode != 0:
         return f"fsck --repair does not rebuild the usage record: {result.stdout}"
     if (size := fixture.get_status(pool)["cache_trees"][1]["size"]) != FILE_SIZE:

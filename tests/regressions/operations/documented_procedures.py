@@ -13,7 +13,11 @@ import signal
 import subprocess
 import urllib.request
 
-from operator_harness import allocate_port, list_mounts, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mounts import list_mounts
+from harness.network import find_free_port
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 FORMAT_DIRECTORY = os.path.join(os.path.dirname(__file__), "../../format")
 
@@ -23,7 +27,7 @@ class Procedures:
 
     def __init__(self, fixture):
         self.fixture = fixture
-        self.metrics_address = f"127.0.0.1:{allocate_port()}"
+        self.metrics_address = f"127.0.0.1:{find_free_port()}"
         self.files = {"usr/tool": b"sealed"}
         os.makedirs(fixture.get_path("base/usr"))
         write_file(fixture.get_path("base/usr/tool"), b"sealed")
@@ -48,7 +52,7 @@ class Procedures:
         self.fixture.unmount_pool(self.mount_point)
 
     def expect_exit_status(self, expected, *arguments):
-        result = self.fixture.run_poolfs(*arguments, check=False)
+        result = self.fixture.run_command(*arguments, check=False)
         assert result.returncode == expected, f"{arguments}: {result}"
 
     def list_host_indices(self, location):
@@ -120,7 +124,7 @@ class Procedures:
 
     def run_refused_replace(self):
         script = 'cd "$0" && echo && read -r line'
-        job = self.fixture.start_process(
+        job = self.fixture.start_program(
             ["sh", "-c", script, self.mount_point],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,

@@ -10,7 +10,7 @@ import multiprocessing
 import os
 import time
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 DURATION = 15
 READER_COUNT = 2

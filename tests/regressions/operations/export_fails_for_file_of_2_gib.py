@@ -6,7 +6,8 @@ import shutil
 import subprocess
 import tempfile
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 SMALL_FILE_COUNT = 100
 
@@ -24,7 +25,7 @@ def check_behaviour(fixture):
     for index in range(SMALL_FILE_COUNT):
         write_file(f"{mount_point}/objects/{index}", b"object")
     exporter = fixture.start_poolfs("export", source, stdout=subprocess.PIPE)
-    result = fixture.run_poolfs("import", target, stdin=exporter.stdout, check=False, timeout=100)
+    result = fixture.run_command("import", target, stdin=exporter.stdout, check=False, timeout=100)
     exporter.stdout.close()
     exporter.wait(10)
     copy = fixture.mount_pool(target)

@@ -6,7 +6,8 @@ import os
 import subprocess
 import time
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 MARKER = b"content of a file in a deeper directory"
 

@@ -7,7 +7,8 @@ In the control, the writer leaves the modification time."""
 import sys
 import tarfile
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 BOUNDARY = 1 << 20
 EXPORT_COUNT = 200
@@ -23,7 +24,7 @@ def check_behaviour(fixture):
     pool = fixture.create_pool("pool")
     path = fixture.mount_pool(pool) + "/file"
     write_file(path, b"a" * 2 * BOUNDARY)
-    fixture.start_process([sys.executable, "-c", WRITER, path, str(fixture.is_control)])
+    fixture.start_program([sys.executable, "-c", WRITER, path, str(fixture.is_control)])
     mixed_count = 0
     for _ in range(EXPORT_COUNT):
         if fixture.export_pool(pool, check=False).returncode != 0:

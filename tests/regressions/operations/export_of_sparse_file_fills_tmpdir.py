@@ -5,7 +5,8 @@ The file has 60 MiB with 1 MiB of data, and $TMPDIR has 64 MiB. With --control, 
 import os
 import subprocess
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 MEBIBYTE = 1 << 20
 

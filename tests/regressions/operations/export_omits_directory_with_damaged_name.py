@@ -4,8 +4,9 @@ attributes, and exit with 1. A base file whose whiteout is damaged must stay rem
 import os
 import tarfile
 
-from operator_harness import run_test, write_file
-from records_harness import ATTRIBUTE_KIND, NAME_KIND, damage_record
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.records import ATTRIBUTE_KIND, NAME_KIND, damage_record
 
 DAMAGED_PATHS = ["damaged-in-root", "results/damaged-in-directory"]
 

@@ -8,7 +8,8 @@ import subprocess
 import tarfile
 import time
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 FILE_COUNT = 60
 

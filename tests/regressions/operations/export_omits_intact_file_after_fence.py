@@ -5,7 +5,8 @@ import os
 import signal
 import time
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -28,7 +29,7 @@ def check_behaviour(fixture):
             exporter.send_signal(signal.SIGSTOP)
             for host in fixture.get_status(url)["hosts"]:
                 if host["description"].startswith("poolfs export") and not fixture.is_control:
-                    result = fixture.run_poolfs("fence", url, str(host["index"]), check=False)
+                    result = fixture.run_command("fence", url, str(host["index"]), check=False)
                     fence_count += result.returncode == 0
             exporter.send_signal(signal.SIGCONT)
             time.sleep(0.05)

@@ -5,7 +5,8 @@ the control, that name is a separate file.
 """
 import os
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

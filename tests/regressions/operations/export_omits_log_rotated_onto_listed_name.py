@@ -8,7 +8,8 @@ import subprocess
 import tarfile
 import time
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 LOG_COUNT = 60
 

@@ -6,8 +6,9 @@ import os
 import subprocess
 import tarfile
 
-from operator_harness import read_file, run_test, write_file
-from records_harness import list_slot_offsets
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.records import list_slot_offsets
 
 
 def list_exported_members(fixture, pool):
@@ -25,7 +26,7 @@ def check_behaviour(fixture):
     root = fixture.mount_pool(pool)
     os.makedirs(f"{root}/parent/empty")
     os.setxattr(f"{root}/parent", "user.key", b"value")
-    fixture.run_poolfs("cache", "create", f"{root}/cache", "--max-size", "4M")
+    fixture.run_command("cache", "create", f"{root}/cache", "--max-size", "4M")
     write_file(f"{root}/cache/file", b"saved")
     fixture.unmount_pool(root)
     image = read_file(pool)

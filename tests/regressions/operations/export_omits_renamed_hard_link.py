@@ -7,7 +7,8 @@ import random
 import tarfile
 import threading
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 SIDES, FILE_COUNT, DEPTH = ("left", "right"), 4, 6
 

@@ -6,7 +6,8 @@ import os
 import tarfile
 import time
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 FILE_COUNT = 3000
 ROUND_COUNT = 5

@@ -5,7 +5,8 @@ import os
 import threading
 import time
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

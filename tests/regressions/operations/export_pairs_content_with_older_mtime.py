@@ -6,7 +6,7 @@ import os
 import tarfile
 import threading
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -6,7 +6,7 @@ import os
 import signal
 import time
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 ROUND_COUNT = 8
 
@@ -23,12 +23,12 @@ def check_behaviour(fixture):
     duration = time.monotonic() - start_time
     for index in range(ROUND_COUNT):
         if fixture.is_control:
-            fixture.run_poolfs("cache", "create", f"{mount_point}/{index}")
+            fixture.run_command("cache", "create", f"{mount_point}/{index}")
         with open(fixture.get_path("backup.tar"), "wb") as stream:
             export = fixture.start_poolfs("export", url, stdout=stream)
         time.sleep(duration * (index + 1) / (ROUND_COUNT + 1))
         export.send_signal(signal.SIGSTOP)
-        fixture.run_poolfs("cache", "create", f"{mount_point}/{index}")
+        fixture.run_command("cache", "create", f"{mount_point}/{index}")
         export.send_signal(signal.SIGCONT)
         if export.wait() != 0:
             raise RuntimeError("the export failed")

@@ -4,14 +4,15 @@ programs would write beside the pool. In the control, the restart succeeds.
 """
 import os
 
-from operator_harness import list_mounts, run_test
+from harness.mounts import list_mounts
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
     farm = fixture.start_cluster("--hosts=1", "--size=128M")
     if not fixture.is_control:
         os.rename(farm + "/pool", farm + "/moved")
-    fixture.run_poolfs("cluster", "restart", farm, "--host=0", check=fixture.is_control)
+    fixture.run_command("cluster", "restart", farm, "--host=0", check=fixture.is_control)
     if os.path.exists(farm + "/host0") and not list_mounts(farm + "/host0"):
         return "host0 is an ordinary directory"
 

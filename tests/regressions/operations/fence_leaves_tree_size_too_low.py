@@ -4,22 +4,23 @@ fence`, `status` must show the size of the tree. With --control, the host unmoun
 import json
 import signal
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 FILE_COUNT, FILE_SIZE = 8, 4096
 
 
 def check_behaviour(fixture):
     root = fixture.mount_pool(pool := fixture.create_pool("pool"))
-    fixture.run_poolfs("cache", "create", f"{root}/cache")
+    fixture.run_command("cache", "create", f"{root}/cache")
     for index in range(FILE_COUNT):
         write_file(f"{root}/cache/{index}", bytes([1]) * FILE_SIZE)
     if fixture.is_control:
         fixture.unmount_pool(root)
     else:
         fixture.unmount_pool(root, signal.SIGKILL)
-        fixture.run_poolfs("fence", pool, "0")
-    status = json.loads(fixture.run_poolfs("status", pool, "--json").stdout)
+        fixture.run_command("fence", pool, "0")
+    status = json.loads(fixture.run_command("status", pool, "--json").stdout)
     (tree,) = status["cache_trees"]
     if (tree["file_count"], tree["size"]) != (FILE_COUNT, FILE_COUNT * FILE_SIZE):
         return f"the tree has {FILE_COUNT} files, but status shows {tree}"

@@ -8,7 +8,8 @@ import os
 import threading
 import time
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 APPEND_TIME = 1
 MARKER = b"the block that will be damaged"
@@ -48,7 +49,7 @@ def check_behaviour(fixture):
             )
             appender.start()
             time.sleep(0.1)
-            result = fixture.run_poolfs("fsck", option, pool, check=False)
+            result = fixture.run_command("fsck", option, pool, check=False)
             appender.join()
             if result.returncode == 0 and is_block_damaged(path):
                 failures.append(

@@ -5,7 +5,9 @@ proxy writes before it forwards each request of fsck. In the control, it writes 
 import socket
 import threading
 
-from operator_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def forward_bytes(source, target, before_send):
@@ -38,10 +40,12 @@ def check_behaviour(fixture):
 
     arguments = (listener, int(url.rsplit(":", 1)[1]), write_content)
     threading.Thread(target=run_proxy, args=arguments, daemon=True).start()
-    result = fixture.run_poolfs("fsck", f"tcp://127.0.0.1:{listener.getsockname()[1]}", check=False)
+    result = fixture.run_command(
+        "fsck", f"tcp://127.0.0.1:{listener.getsockname()[1]}", check=False
+    )
     if result.returncode != (0 if fixture.is_control else 3):
         return f"exit status {result.returncode}: {result.stdout} {result.stderr}"
-    if not wait_until(lambda: fixture.run_poolfs("fsck", url, check=False).returncode == 0, 60):
+    if not wait_until(lambda: fixture.run_command("fsck", url, check=False).returncode == 0, 60):
         return "fsck does not exit with 0 for the idle pool"
 
 

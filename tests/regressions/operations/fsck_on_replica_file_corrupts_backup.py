@@ -13,7 +13,9 @@ import signal
 import sys
 import time
 
-from operator_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 WRITER_COUNT = 2
 ROUND_COUNT = 4
@@ -73,7 +75,7 @@ def run_scenario(fixture, cluster, deadline):
                 else primary_file
             )
             metadata = read_metadata(path)
-            fixture.run_poolfs("status" if "--status" in sys.argv else "fsck", path, check=False)
+            fixture.run_command("status" if "--status" in sys.argv else "fsck", path, check=False)
             stop_flag.value = read_metadata(path) != metadata or time.monotonic() > deadline
         finally:
             os.kill(primary_pid, signal.SIGCONT)
@@ -83,12 +85,12 @@ def run_scenario(fixture, cluster, deadline):
     for index in range(WRITER_COUNT):
         for step in range(20):
             os.mkdir(f"{cluster}/host{index}/directory{index}-{step}")
-    if fixture.run_poolfs("fsck", url, check=False).returncode == 1:
+    if fixture.run_command("fsck", url, check=False).returncode == 1:
         return "the pool is damaged before the failover"
     if not fixture.get_status(url)["members"][0]["is_redundant"]:
         raise RuntimeError("the member is not redundant")
     os.kill(int(read_file(f"{cluster}/server{suffix}.pid")), signal.SIGKILL)
-    result = fixture.run_poolfs("fsck", url, check=False)
+    result = fixture.run_command("fsck", url, check=False)
     if result.returncode != 1:
         return None
     errors = [line for line in result.stdout.splitlines() if line.startswith("error")] or [
@@ -101,7 +103,7 @@ def check_behaviour(fixture):
     cluster, deadline = fixture.get_path("cluster"), time.monotonic() + SEARCH_TIME
     # Later writes to the same words can make the copies equal again, so there are several rounds.
     for _ in range(ROUND_COUNT):
-        fixture.run_poolfs(
+        fixture.run_command(
             "cluster",
             "up",
             cluster,
@@ -119,7 +121,7 @@ def check_behaviour(fixture):
         try:
             failure = run_scenario(fixture, cluster, deadline)
         finally:
-            fixture.run_poolfs("cluster", "down", cluster, check=False)
+            fixture.run_command("cluster", "down", cluster, check=False)
         if failure or time.monotonic() > deadline:
             return failure
 

@@ -4,8 +4,9 @@ with 1 before."""
 import os
 import shutil
 
-from operator_harness import read_file, run_test, write_file
-from records_harness import write_bytes
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.records import write_bytes
 
 PATHS = ["removed", "rewritten", "directory/file", "renamed"]
 
@@ -24,13 +25,13 @@ def check_behaviour(fixture):
     shutil.rmtree(f"{root}/directory")
     os.rename(f"{root}/renamed", f"{root}/remaining")
     fixture.unmount_pool(root)
-    output = fixture.run_poolfs("fsck", "--data", pool, check=False).stdout
+    output = fixture.run_command("fsck", "--data", pool, check=False).stdout
     if output.count("error:") != (0 if fixture.is_control else 1):
         return f"one damaged file is left, and fsck reports: {output}"
     root = fixture.mount_pool(pool)
     os.unlink(f"{root}/remaining")
     fixture.unmount_pool(root)
-    result = fixture.run_poolfs("fsck", "--repair", pool, check=False)
+    result = fixture.run_command("fsck", "--repair", pool, check=False)
     if result.returncode != 0:
         return f"no damaged file is left, and fsck reports: {result.stdout}"
 

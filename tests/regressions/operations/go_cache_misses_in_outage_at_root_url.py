@@ -7,7 +7,8 @@ import json
 import signal
 import subprocess
 
-from operator_harness import allocate_port, run_test
+from harness.network import find_free_port
+from harness.operator_cluster import run_test
 
 
 def encode_bytes(content):
@@ -22,9 +23,9 @@ def send_request(process, *messages):
 
 def check_behaviour(fixture):
     pool_url, server = fixture.serve_pool(fixture.create_pool("pool"))
-    address = f"127.0.0.1:{allocate_port()}"
+    address = f"127.0.0.1:{find_free_port()}"
     root = fixture.mount_pool(pool_url, "--http-listen", address, "--reconnect-timeout", "1s")
-    fixture.run_poolfs("cache", "create", root)
+    fixture.run_command("cache", "create", root)
     url = f"http://{address}/.miss-on-outage/" + ("go" if fixture.is_control else "")
 
     def start_go_cache():

@@ -5,7 +5,9 @@ import errno
 import os
 import signal
 
-from operator_harness import get_stat_errno, read_file, run_test, wait_until
+from harness.files import get_stat_errno, read_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def get_host_index(fixture, url, mount_point):
@@ -18,7 +20,7 @@ def revoke_image(fixture, url, observer, victim, name, fail_host):
     assert read_file(f"{victim}/images/{name}/file") == b"content"
     host_index = get_host_index(fixture, url, victim)
     fail_host(fixture.daemons[victim])
-    fixture.run_poolfs("fence", url, str(host_index), check=False)
+    fixture.run_command("fence", url, str(host_index), check=False)
     result = fixture.remove_image(url, f"images/{name}")
     assert result.returncode == 0, result
     os.close(os.open(f"{victim}/images/{name}/file", os.O_PATH))  # This sends no request.
@@ -27,7 +29,7 @@ def revoke_image(fixture, url, observer, victim, name, fail_host):
         return f"the dead host resolves {name}, but another one gets errno {observed_errno}"
     source = fixture.get_path(f"empty-{name}")
     os.mkdir(source)
-    result = fixture.run_poolfs("image", "add", url, f"images/{name}", source, check=False)
+    result = fixture.run_command("image", "add", url, f"images/{name}", source, check=False)
     if "a revoked image still has that name" not in result.stderr:
         return f"adding {name} again gave {result}"
     return None

@@ -6,7 +6,10 @@ import os
 import subprocess
 import time
 
-from operator_harness import get_stat_errno, list_mounts, read_file, run_test, wait_until
+from harness.files import get_stat_errno, read_file
+from harness.mounts import list_mounts
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 NAMES = ["open", "working", "bound", "covered", "recent"]
 

@@ -5,7 +5,9 @@ import os
 import subprocess
 import tarfile
 
-from operator_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 CONTENT = b"".join(b"%d\n" % number for number in range(500_000))
 
@@ -22,9 +24,9 @@ def check_behaviour(fixture):
     fixture.add_image(pool, "images/tools", {"lib/unique-name": CONTENT})
     os.symlink("tools", f"{root}/images/current")
     path = f"{root}/images/current/lib/unique-name"
-    if fixture.run_poolfs("run", "--", "cat", path).stdout.encode() != CONTENT:
+    if fixture.run_command("run", "--", "cat", path).stdout.encode() != CONTENT:
         return "`poolfs run` reads another content"
-    fixture.run_poolfs("prune", root, "--max-size", "4K", check=False)
+    fixture.run_command("prune", root, "--max-size", "4K", check=False)
     if fixture.get_status(pool)["attached_images"]["count"] != 1:
         return "`status` shows no image"
 
@@ -46,17 +48,17 @@ def check_behaviour(fixture):
 
     fixture.unmount_pool(root)
     flip_bytes(pool, b"\n250000\n")
-    report = fixture.run_poolfs("fsck", pool, "--data", check=False)
+    report = fixture.run_command("fsck", pool, "--data", check=False)
     if "it is image 1 " not in report.stdout + report.stderr:
         return f"fsck --data gives {report}"
     if "omitted ./images/tools" not in fixture.export_pool(pool, check=False).stderr:
         return "the export does not report the damaged image"
     flip_bytes(pool, b"unique-name")
-    report = fixture.run_poolfs("fsck", pool, check=False)
+    report = fixture.run_command("fsck", pool, check=False)
     if "image 1: " not in report.stdout + report.stderr:
         return f"fsck gives {report}"
     assert fixture.remove_image(pool, "images/tools").returncode == 0
-    fixture.run_poolfs("fsck", pool, "--data")
+    fixture.run_command("fsck", pool, "--data")
 
     # A killed addition leaves no name, and its space returns.
     root = fixture.mount_pool(pool)

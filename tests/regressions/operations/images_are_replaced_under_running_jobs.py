@@ -8,7 +8,9 @@ import signal
 import subprocess
 import threading
 
-from operator_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 JOB = 'root=$(readlink -e "$1/images/current")\n"$root/bin/cat" "$root/version" "$root/lib/version"'
 

@@ -4,7 +4,8 @@ restore the other files, including the hard links of omitted ones."""
 import os
 import shutil
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 OTHER_PATHS = ["images/directory-2", "link1", "link2", "result"]
 

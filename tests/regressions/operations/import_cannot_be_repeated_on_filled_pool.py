@@ -5,7 +5,8 @@ run.
 """
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 FILE_COUNT = 6
 FILE_SIZE = 33 << 20

@@ -7,7 +7,9 @@ import os
 import signal
 import time
 
-from operator_harness import read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 ENTRY_COUNT = 20
 ENTRY_SIZE = 6 << 20
@@ -17,7 +19,7 @@ ATTEMPT_COUNT = 3
 def check_behaviour(fixture):
     source = fixture.create_pool("source", size="256M")
     mount_point = fixture.mount_pool(source)
-    fixture.run_poolfs("cache", "create", mount_point + "/cache")
+    fixture.run_command("cache", "create", mount_point + "/cache")
     os.mkdir(mount_point + "/cache/cas")
     for index in range(ENTRY_COUNT):
         write_file(f"{mount_point}/cache/cas/{index:064x}", os.urandom(ENTRY_SIZE))

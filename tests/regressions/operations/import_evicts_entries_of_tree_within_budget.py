@@ -5,7 +5,8 @@ after a second import. The control has no holes.
 import os
 import time
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 ENTRY_COUNT = 100
 
@@ -13,7 +14,7 @@ ENTRY_COUNT = 100
 def check_behaviour(fixture):
     source, target = (fixture.create_pool(name, size="256M") for name in ("source", "target"))
     cache = fixture.mount_pool(source) + "/cache"
-    fixture.run_poolfs("cache", "create", cache, "--independent", "--max-size=16M")
+    fixture.run_command("cache", "create", cache, "--independent", "--max-size=16M")
     for index in range(ENTRY_COUNT):
         write_file(f"{cache}/{index}", os.urandom(128 << 10))
         if not fixture.is_control:
@@ -24,7 +25,7 @@ def check_behaviour(fixture):
     copy = fixture.mount_pool(target) + "/cache"
     for _ in range(2):
         fixture.import_pool(target, check=True)
-        fixture.run_poolfs("cache", "create", copy)
+        fixture.run_command("cache", "create", copy)
         time.sleep(2)
         if len(os.listdir(copy)) != ENTRY_COUNT:
             return f"the copy has {len(os.listdir(copy))} of {ENTRY_COUNT} entries"

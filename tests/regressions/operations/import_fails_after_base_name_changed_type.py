@@ -3,7 +3,8 @@
 had been replaced by a symbolic link, or a base file by a directory."""
 import os
 
-from operations_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -36,4 +37,4 @@ def check_behaviour(fixture):
     return "; ".join(failures)
 
 
-run_test(check_behaviour)
+run_test(check_behaviour, timeout=45, command_timeout=30)

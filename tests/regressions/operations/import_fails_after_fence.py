@@ -5,7 +5,8 @@ import os
 import signal
 import time
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 DIRECTORY_COUNT, FILE_COUNT = 1500, 3
 
@@ -16,7 +17,7 @@ def fence_importer(fixture, url, importer):
     importer.send_signal(signal.SIGSTOP)
     for host in fixture.get_status(url)["hosts"]:
         if not fixture.is_control:
-            result = fixture.run_poolfs("fence", url, str(host["index"]), check=False)
+            result = fixture.run_command("fence", url, str(host["index"]), check=False)
             fence_count += result.returncode == 0
     importer.send_signal(signal.SIGCONT)
     return fence_count

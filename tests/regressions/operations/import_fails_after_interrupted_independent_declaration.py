@@ -4,7 +4,9 @@ pool. In the control the command completes before the kill."""
 import os
 import signal
 
-from operator_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):

@@ -4,7 +4,8 @@ has less than half of the pool. The control has no entries.
 """
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -12,7 +13,7 @@ def check_behaviour(fixture):
     target = fixture.create_pool("target")
     capacity = fixture.get_status(target)["space"]["data_blocks"]["capacity"] * 4096
     mount_point = fixture.mount_pool(source)
-    fixture.run_poolfs(
+    fixture.run_command(
         "cache", "create", mount_point + "/cache", "--independent", "--max-size=100%"
     )
     for index in range(0 if fixture.is_control else 1000):

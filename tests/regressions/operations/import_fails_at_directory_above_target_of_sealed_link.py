@@ -6,7 +6,8 @@ The source pool here lacks the seals of the links, which gives the same stream. 
 neither directory is changed."""
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -4,7 +4,9 @@ build tool does in an empty cache. In the control the host creates them before t
 import os
 import random
 
-from operator_harness import read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 NAMES = [f"{index:02x}" for index in range(256)]
 

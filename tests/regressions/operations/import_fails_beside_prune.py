@@ -5,7 +5,10 @@ import http.client
 import os
 import subprocess
 
-from operator_harness import allocate_port, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.network import find_free_port
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 OTHER_FILE_COUNT = 500
 
@@ -15,9 +18,9 @@ def count_entries(root):
 
 
 def test_import(fixture):
-    source, port = fixture.create_pool("source", size="256M"), allocate_port()
+    source, port = fixture.create_pool("source", size="256M"), find_free_port()
     root = fixture.mount_pool(source, "--http-listen", f"127.0.0.1:{port}")
-    fixture.run_poolfs("cache", "create", f"{root}/cache")
+    fixture.run_command("cache", "create", f"{root}/cache")
     connection = http.client.HTTPConnection("127.0.0.1", port)
     for index in range(10000):
         connection.request("PUT", f"/cache/project{index % 200}/entry{index}", b"x")
@@ -39,7 +42,7 @@ def test_import(fixture):
     # The import writes batches of 8,192 entries, of which the first is the root.
     assert wait_until(lambda: count_entries(root) == 8191, 60, 0.2)
     if not fixture.is_control:
-        fixture.run_poolfs("prune", f"{root}/cache", "--max-size", "0")
+        fixture.run_command("prune", f"{root}/cache", "--max-size", "0")
     importer.communicate(stream[split_offset:])
     file_count = len(os.listdir(f"{root}/results"))
     if importer.returncode != 0 or file_count != OTHER_FILE_COUNT:

@@ -4,7 +4,8 @@ entry and exceeds half of a budget that was set after the file had been written.
 """
 import os
 
-from operations_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -12,7 +13,7 @@ def check_behaviour(fixture):
     mount_point = fixture.mount_pool(source)
     os.mkdir(mount_point + "/cache")
     write_file(mount_point + "/cache/toolchain.tar", os.urandom(12 << 20))
-    fixture.run_poolfs(
+    fixture.run_command(
         "cache",
         "create",
         mount_point + "/cache",
@@ -32,4 +33,4 @@ def check_behaviour(fixture):
         )
 
 
-run_test(check_behaviour)
+run_test(check_behaviour, timeout=45, command_timeout=30)

@@ -4,7 +4,8 @@ export with --include-sealed must import into a pool with the same --base and --
 --control, `--seal` names that file's directory."""
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -3,15 +3,16 @@
 directories. The control leaves the root an ordinary directory."""
 import os
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
     source, target = fixture.create_pool("source"), fixture.create_pool("target")
     root = fixture.mount_pool(source)
-    fixture.run_poolfs("cache", "create", root + "/ccache")
+    fixture.run_command("cache", "create", root + "/ccache")
     if not fixture.is_control:
-        fixture.run_poolfs("cache", "create", root)
+        fixture.run_command("cache", "create", root)
     for index in range(100):
         write_file(f"{root}/file{index}", b"content")
     fixture.export_pool(source)

@@ -8,7 +8,8 @@ import os
 import sys
 import time
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 ENTRY_COUNT = 200
 ENTRY_SIZE = 100 << 10
@@ -20,8 +21,8 @@ def check_behaviour(fixture):
     source, target = (fixture.create_pool(name, "--base", base) for name in ("source", "target"))
     mount_point = fixture.mount_pool(source)
     inner_options = ["--max-size", "50M"] if "--budget" in sys.argv else []
-    fixture.run_poolfs("cache", "create", mount_point + "/cache/releases", *inner_options)
-    fixture.run_poolfs("cache", "create", mount_point + "/cache", "--max-size", "4M")
+    fixture.run_command("cache", "create", mount_point + "/cache/releases", *inner_options)
+    fixture.run_command("cache", "create", mount_point + "/cache", "--max-size", "4M")
     os.mkdir(mount_point + "/cache/releases/cas")
     for index in range(ENTRY_COUNT):
         write_file(f"{mount_point}/cache/releases/cas/{index:064x}", os.urandom(ENTRY_SIZE))

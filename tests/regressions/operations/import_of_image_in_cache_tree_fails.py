@@ -3,7 +3,8 @@
 exceeds the tree's budget, which must not count it."""
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 CONTENT = os.urandom(24 << 20)
 
@@ -14,13 +15,13 @@ def check_behaviour(fixture):
     fixture.create_image_directory(root)
     fixture.add_image(pool, "images/tools", {"file": CONTENT})
     write_file(f"{root}/result", b"result")
-    fixture.run_poolfs("cache", "create", f"{root}/images", "--max-size", "16M")
+    fixture.run_command("cache", "create", f"{root}/images", "--max-size", "16M")
     fixture.export_pool(pool)
     copy = fixture.create_pool("copy")
     for _ in range(2):
         if (result := fixture.import_pool(copy)).returncode != 0:
             return f"the import fails: {result.stderr}"
-    fixture.run_poolfs("fsck", copy, "--data")
+    fixture.run_command("fsck", copy, "--data")
     copy_root = fixture.mount_pool(copy)
     contents = [read_file(f"{copy_root}/{path}") for path in ("images/tools/file", "result")]
     return None if contents == [CONTENT, b"result"] else "the import has another content"

@@ -4,7 +4,7 @@ the sealed subtree are ordinary ones there, and can be renamed. With --control, 
 """
 import os
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -6,7 +6,8 @@ the same names.
 """
 import os
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 PAIR_COUNT = 1000
 ATTEMPT_COUNT = 20

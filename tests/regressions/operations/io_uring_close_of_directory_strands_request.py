@@ -8,7 +8,8 @@ import multiprocessing
 import os
 import time
 
-from operator_harness import read_file, run_test
+from harness.files import read_file
+from harness.operator_cluster import run_test
 
 PARAMETER_PATH = "/sys/module/fuse/parameters/enable_uring"
 DURATION = 20

@@ -4,14 +4,16 @@ size. The directory becomes private during the upload. The control's object is s
 import http.client
 import os
 
-from operator_harness import allocate_port, run_test, wait_until
+from harness.network import find_free_port
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):
-    address = f"127.0.0.1:{allocate_port()}"
+    address = f"127.0.0.1:{find_free_port()}"
     pool = fixture.create_pool("pool")
     tree = fixture.mount_pool(pool, "--http-listen", address) + "/tree"
-    fixture.run_poolfs("cache", "create", tree)
+    fixture.run_command("cache", "create", tree)
     content = b"x" * (1 if fixture.is_control else 48 << 20)
     free_block_count = os.statvfs(tree).f_bfree
     connection = http.client.HTTPConnection(address)

@@ -3,7 +3,9 @@
 An open does."""
 import os
 
-from operator_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):

@@ -4,18 +4,20 @@ control they are open.
 """
 import os
 
-from operator_harness import list_mounts, run_test, wait_until
+from harness.mounts import list_mounts
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):
     pool, mount_point = fixture.create_pool("pool"), fixture.get_path("mount")
     os.mkdir(mount_point)
     script = 'exec "$0" mount "$1" "$2"' + ("" if fixture.is_control else " <&- >&- 2>&-")
-    command = fixture.start_process(["sh", "-c", script, fixture.binary, pool, mount_point])
+    command = fixture.start_program(["sh", "-c", script, fixture.binary, pool, mount_point])
     wait_until(lambda: command.poll() is not None, 30)
     if command.returncode != 0 or not list_mounts(mount_point):
         return f"the exit status after 30 s is {command.returncode}"
-    fixture.run_poolfs("fsck", pool)
+    fixture.run_command("fsck", pool)
 
 
 run_test(check_behaviour)

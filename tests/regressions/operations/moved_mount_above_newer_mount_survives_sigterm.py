@@ -5,7 +5,8 @@ mount was started first."""
 import os
 import subprocess
 
-from operator_harness import list_mounts, run_test
+from harness.mounts import list_mounts
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -5,7 +5,8 @@ import errno
 import multiprocessing
 import os
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 DURATION = 10
 

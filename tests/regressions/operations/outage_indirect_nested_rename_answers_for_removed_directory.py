@@ -5,7 +5,7 @@ With --control, the server keeps running."""
 import errno
 import os
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 CASES = {
     "link/child to parent": lambda parent, link, _: os.rename(f"{link}/child", parent),

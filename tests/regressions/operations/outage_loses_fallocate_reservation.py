@@ -10,9 +10,10 @@ import subprocess
 import sys
 import time
 
-from full_pool_harness import fill_data_heap
-from operator_harness import run_test, wait_until
-from pause_harness import pause_daemon
+from harness.operator_cluster import run_test
+from harness.processes import pause_daemon
+from harness.waiting import wait_until
+from full_pool_steps import fill_data_heap
 
 FILE_SIZE = 16 << 20
 BLOCK_SIZE = 4096
@@ -43,7 +44,7 @@ def check_behaviour(fixture):
             os.posix_fallocate(file.fileno(), 0, FILE_SIZE)
     fill_data_heap(f"{observer}/filler")
     for name in names:
-        writer = fixture.start_process(
+        writer = fixture.start_program(
             [sys.executable, "-c", WRITER, f"{root}/{name}"], stderr=subprocess.DEVNULL
         )
         if stop_during_loan(daemon, writer, f"{observer}/{name}"):

@@ -5,7 +5,7 @@ import errno
 import os
 import time
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 CASES = [("parent{}/child", "parent{}"), ("parent{}", "parent{}/child"), ("kept{}", "other{}")]
 

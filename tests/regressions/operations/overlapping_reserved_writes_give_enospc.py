@@ -7,8 +7,8 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from full_pool_harness import fill_data_heap
-from operator_harness import run_test
+from harness.operator_cluster import run_test
+from full_pool_steps import fill_data_heap
 
 BLOCK_SIZE = 4096
 PART_SIZE = 1 << 20

@@ -2,7 +2,9 @@
 """An image that exceeds one partition must fit into the pool, and its space must return."""
 import os
 
-from operator_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 CONTENTS = {f"file{index}": os.urandom(60 << 10) for index in range(2000)}
 
@@ -22,7 +24,7 @@ def check_behaviour(fixture):
     for name, content in CONTENTS.items():
         if read_file(f"{root}/images/tools/{name}") != content:
             return f"{name} has another content"
-    fixture.run_poolfs("fsck", pool, "--data")
+    fixture.run_command("fsck", pool, "--data")
     assert fixture.remove_image(pool, "images/tools").returncode == 0
     # The directory keeps the pages of its listing.
     if not wait_until(lambda: fixture.count_live_blocks(pool) < initial_count + 16, 40, 0.2):

@@ -6,13 +6,14 @@ import itertools
 import os
 import threading
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
     pool = fixture.create_pool("pool", size="1G")
     root, other_root = fixture.mount_pool(pool), fixture.mount_pool(pool)
-    fixture.run_poolfs("cache", "create", f"{root}/cache")
+    fixture.run_command("cache", "create", f"{root}/cache")
     write_file(f"{root}/outside", b"no entry")
     os.mkdir(f"{root}/build0")
     os.mkdir(f"{root}/cache/ac")
@@ -31,7 +32,7 @@ def check_behaviour(fixture):
     thread.start()
     try:
         results = [
-            fixture.run_poolfs("prune", f"{root}/cache", "--created-by", "0", check=False)
+            fixture.run_command("prune", f"{root}/cache", "--created-by", "0", check=False)
             for _ in range(5)
         ]
     finally:

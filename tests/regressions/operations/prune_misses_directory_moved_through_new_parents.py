@@ -12,7 +12,8 @@ import sys
 import threading
 import time
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 TEST_SECONDS = 20
 DIRECTORY_COUNT = 200
@@ -35,7 +36,7 @@ def move_directory(tree, paths, stop_event):
 def check_behaviour(fixture):
     pool = fixture.create_pool("pool", size="1G")
     tree, other_tree = (fixture.mount_pool(pool) + "/cache" for _ in range(2))
-    fixture.run_poolfs("cache", "create", tree, "--independent")
+    fixture.run_command("cache", "create", tree, "--independent")
     for index in range(DIRECTORY_COUNT):
         os.mkdir(f"{tree}/directory{index}")
     deadline, round_count = time.monotonic() + TEST_SECONDS, 0
@@ -49,7 +50,7 @@ def check_behaviour(fixture):
             stop_event.set()
         mover = threading.Thread(target=move_directory, args=(other_tree, paths, stop_event))
         mover.start()
-        result = fixture.run_poolfs("prune", tree, "--created-by", "0", check=False)
+        result = fixture.run_command("prune", tree, "--created-by", "0", check=False)
         stop_event.set()
         mover.join()
         if os.path.exists(entry_path := f"{tree}/{paths[-1]}/results/entry"):

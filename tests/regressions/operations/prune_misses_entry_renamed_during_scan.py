@@ -6,7 +6,8 @@ The control renames them before prune starts."""
 import os
 import time
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 ENTRY_COUNT = 20000
 RENAME_COUNT = 20
@@ -24,7 +25,7 @@ def rename_entries(directory, names):
 def check_behaviour(fixture):
     pool = fixture.create_pool("pool", size="512M")
     tree, other_tree = (fixture.mount_pool(pool) + "/cache" for _ in range(2))
-    fixture.run_poolfs("cache", "create", tree, "--independent")
+    fixture.run_command("cache", "create", tree, "--independent")
     for index in range(ENTRY_COUNT):
         write_file(f"{tree}/entry{index}", b"poisoned")
     names = os.listdir(tree)[-RENAME_COUNT:]

@@ -9,7 +9,8 @@ import os
 import random
 import threading
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 ROUND_COUNT = 30
 DIRECTORY_COUNT = 10
@@ -28,7 +29,7 @@ def move_entries(tree, paths, stop_event):
 def check_behaviour(fixture):
     pool = fixture.create_pool("pool")
     tree, other_tree = (fixture.mount_pool(pool) + "/cache" for _ in range(2))
-    fixture.run_poolfs("cache", "create", tree, "--independent")
+    fixture.run_command("cache", "create", tree, "--independent")
     for _ in range(ROUND_COUNT):
         paths = [f"directory{index % DIRECTORY_COUNT}/{index}" for index in range(100)]
         for path in paths:
@@ -39,7 +40,7 @@ def check_behaviour(fixture):
             stop_event.set()
         mover = threading.Thread(target=move_entries, args=(other_tree, paths, stop_event))
         mover.start()
-        result = fixture.run_poolfs("prune", tree, "--created-by", "0", check=False)
+        result = fixture.run_command("prune", tree, "--created-by", "0", check=False)
         stop_event.set()
         mover.join()
         remaining_paths = [path for path in paths if os.path.exists(f"{tree}/{path}")]

@@ -6,7 +6,8 @@ Another host moves the parent of many empty directories out while `prune` remove
 import os
 import time
 
-from operator_harness import run_test, wait_until
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 DIRECTORY_COUNT = 3000
 
@@ -14,7 +15,7 @@ DIRECTORY_COUNT = 3000
 def check_behaviour(fixture):
     pool = fixture.create_pool("pool")
     tree, other_tree = (fixture.mount_pool(pool) + "/cache" for _ in range(2))
-    fixture.run_poolfs("cache", "create", tree, "--independent")
+    fixture.run_command("cache", "create", tree, "--independent")
     parent = f"{other_tree}/pruned/parent"
     os.makedirs(parent)
     open(f"{parent}/open-file", "w").close()

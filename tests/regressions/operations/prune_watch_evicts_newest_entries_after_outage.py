@@ -5,24 +5,21 @@ import contextlib
 import os
 import signal
 
-from operator_harness import (
-    allocate_port,
-    read_file,
-    run_test,
-    stop_process,
-    wait_until,
-    write_file,
-)
+from harness.files import read_file, write_file
+from harness.network import find_free_port
+from harness.operator_cluster import run_test
+from harness.processes import stop_process
+from harness.waiting import wait_until
 
 ENTRY_COUNT = 6000
 
 
 def check_outage(fixture, phase):
-    pool, port = fixture.create_pool(phase), allocate_port()
+    pool, port = fixture.create_pool(phase), find_free_port()
     url, server = fixture.serve_pool(pool, port)
     remote_root = fixture.mount_pool(url, "--reconnect-timeout", "1")
     tree = fixture.mount_pool(pool) + "/cache"
-    fixture.run_poolfs("cache", "create", tree, "--independent")
+    fixture.run_command("cache", "create", tree, "--independent")
     for index in range(ENTRY_COUNT):
         if index < 100:
             os.mkdir(f"{tree}/directory{index}")

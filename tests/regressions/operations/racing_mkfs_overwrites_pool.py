@@ -2,7 +2,8 @@
 """Of several `mkfs` commands without --force for one empty file, only one succeeds. The control
 runs them in turn.
 """
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -5,7 +5,7 @@ mount(8) passes rw and the options of that file to the helper. The control has r
 import os
 import subprocess
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 HELPER = os.path.join(os.path.dirname(__file__), "../../../packaging/mount.poolfs")
 

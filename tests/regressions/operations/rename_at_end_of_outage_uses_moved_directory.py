@@ -7,7 +7,9 @@ import os
 import signal
 import time
 
-from operator_harness import read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 PROCESS_COUNT = 8
 MAX_ROUND_COUNT = 10

@@ -6,7 +6,8 @@ import multiprocessing
 import os
 import time
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 DURATION = 10
 

@@ -5,7 +5,7 @@ The control has no move."""
 import os
 import subprocess
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -6,9 +6,9 @@ damaged, also in the inode number, the record kind, the mode or the line number.
 """
 import os
 
-from checksum_file_harness import create_upgraded_pool
-from operator_harness import run_test
-from records_harness import INODE_KIND, find_record, write_bytes
+from harness.operator_cluster import run_test
+from harness.records import INODE_KIND, find_record, write_bytes
+from checksum_file_steps import create_upgraded_pool
 
 IMMUTABLE_FLAG = 64
 FIELD_OFFSETS = {"owner": 16, "number": 0, "kind": 8, "mode": 13, "line": 28}
@@ -21,7 +21,7 @@ def test(fixture):
         index = FIELD_OFFSETS[field]
         # This mask turns S_IFREG into S_IFDIR.
         write_bytes(pool, offset + index, bytes([record[index] ^ 0xC0]))
-        result = fixture.run_poolfs("fsck", "--repair", pool, check=False)
+        result = fixture.run_command("fsck", "--repair", pool, check=False)
         print(result.stdout + result.stderr)
         if result.returncode != 0 or "computed new checksums" not in result.stdout:
             return f"damaged {field}: `fsck --repair` exits with {result.returncode}"

@@ -6,8 +6,9 @@ import os
 import struct
 import sys
 
-from operator_harness import read_file, run_test, write_file
-from records_harness import list_record_offsets
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.records import list_record_offsets
 
 NAME = b"damaged-file"
 FILE_SIZE = 20_000_003
@@ -41,7 +42,7 @@ def check_behaviour(fixture):
         os.close(descriptor)
         fixture.unmount_pool(mount_point)
     for _ in range(2):
-        result = fixture.run_poolfs("fsck", "--repair", pool, check=False)
+        result = fixture.run_command("fsck", "--repair", pool, check=False)
     if result.returncode != 0:
         used_count = fixture.get_status(pool)["space"]["data_blocks"]["used"]
         errors = [line for line in result.stdout.splitlines() if line.startswith("error")]

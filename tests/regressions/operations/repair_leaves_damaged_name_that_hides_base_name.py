@@ -6,8 +6,9 @@ that file has replaced a base file or a base directory. The base entry must stay
 """
 import os
 
-from operator_harness import read_file, run_test, write_file
-from records_harness import NAME_KIND, damage_record
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.records import NAME_KIND, damage_record
 
 NAMES = ("other.h", "config.h", "include", "intact.h")
 
@@ -27,7 +28,7 @@ def test(fixture):
     damaged_names = NAMES[:1] if fixture.is_control else NAMES[:3]
     for name in damaged_names:
         damage_record(pool, NAME_KIND, lambda record: record[40:].startswith(name.encode()))
-    result = fixture.run_poolfs("fsck", "--repair", pool, check=False)
+    result = fixture.run_command("fsck", "--repair", pool, check=False)
     print(result.stdout)
     if result.returncode != 0:
         return f"`fsck --repair` exits with {result.returncode}"
@@ -39,7 +40,7 @@ def test(fixture):
     for name in damaged_names:
         os.mkdir(f"{root}/{name}")
     fixture.unmount_pool(root)
-    result = fixture.run_poolfs("fsck", pool, check=False)
+    result = fixture.run_command("fsck", pool, check=False)
     if result.returncode != 0:
         return f"after the names were created again, `fsck` gives: {result.stdout}"
 

@@ -3,14 +3,15 @@
 removed that name, the file must have one link, and must not count for the tree."""
 import os
 
-from operator_harness import run_test, write_file
-from records_harness import NAME_KIND, damage_record
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.records import NAME_KIND, damage_record
 
 
 def check_behaviour(fixture):
     pool = fixture.create_pool("pool", size="32M")
     root = fixture.mount_pool(pool)
-    fixture.run_poolfs("cache", "create", f"{root}/cache", "--max-size", "4M")
+    fixture.run_command("cache", "create", f"{root}/cache", "--max-size", "4M")
     write_file(f"{root}/cache/damaged-name", b"x" * 8192)
     os.link(f"{root}/cache/damaged-name", f"{root}/link")
     if fixture.is_control:
@@ -18,7 +19,7 @@ def check_behaviour(fixture):
     fixture.unmount_pool(root)
     if not fixture.is_control:
         damage_record(pool, NAME_KIND, lambda record: b"damaged-name" in record)
-    fixture.run_poolfs("fsck", "--repair", pool)
+    fixture.run_command("fsck", "--repair", pool)
     if size := fixture.get_status(pool)["cache_trees"][0]["size"]:
         return f"status shows {size} bytes for an empty tree"
     root = fixture.mount_pool(pool)

@@ -5,8 +5,9 @@ content. With --control, nothing is damaged.
 """
 import os
 
-from operator_harness import read_file, run_test, write_file
-from records_harness import NAME_KIND, damage_record
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.records import NAME_KIND, damage_record
 
 RENAMES = (
     ("returned.h", "temporary"),
@@ -32,7 +33,7 @@ def test(fixture):
     fixture.unmount_pool(root)
     for name in () if fixture.is_control else DAMAGED_NAMES:
         damage_record(pool, NAME_KIND, lambda record: record[40:].startswith(name.encode()))
-    result = fixture.run_poolfs("fsck", "--repair", pool, check=False)
+    result = fixture.run_command("fsck", "--repair", pool, check=False)
     print(result.stdout)
     if result.returncode != 0:
         return f"`fsck --repair` exits with {result.returncode}"

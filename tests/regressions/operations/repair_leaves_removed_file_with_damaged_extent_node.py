@@ -7,8 +7,9 @@ the repair.
 import os
 import struct
 
-from operator_harness import read_file, run_test
-from records_harness import INODE_KIND, find_record, write_bytes
+from harness.files import read_file
+from harness.operator_cluster import run_test
+from harness.records import INODE_KIND, find_record, write_bytes
 
 EXTENT_COUNT = 600
 FILE_SIZE = 5000001
@@ -41,7 +42,7 @@ def test(fixture):
         root = fixture.mount_pool(pool)
         os.unlink(root + "/file")
         fixture.unmount_pool(root)
-    result = fixture.run_poolfs("fsck", "--repair", pool, check=False)
+    result = fixture.run_command("fsck", "--repair", pool, check=False)
     print(result.stdout)
     if result.returncode != 0:
         return f"`fsck --repair` exits with {result.returncode}"

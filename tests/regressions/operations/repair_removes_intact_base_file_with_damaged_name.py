@@ -5,8 +5,9 @@ whiteout and leave an error that no repair removes. With --control, a new file h
 """
 import os
 
-from operator_harness import run_test, write_file
-from records_harness import NAME_KIND, damage_record
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.records import NAME_KIND, damage_record
 
 
 def test(fixture):
@@ -23,7 +24,7 @@ def test(fixture):
     fixture.unmount_pool(root)
     damage_record(pool, NAME_KIND, lambda record: record[40:].startswith(b"config.h"))
     for _ in range(2):
-        result = fixture.run_poolfs("fsck", "--repair", pool, check=False)
+        result = fixture.run_command("fsck", "--repair", pool, check=False)
         print(result.stdout)
     root = fixture.mount_pool(pool)
     try:

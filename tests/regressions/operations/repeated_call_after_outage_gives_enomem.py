@@ -8,7 +8,9 @@ import errno
 import os
 import signal
 
-from operator_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 SYS_RENAME = 82
 libc = ctypes.CDLL(None, use_errno=True)

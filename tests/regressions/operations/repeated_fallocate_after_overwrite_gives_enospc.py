@@ -3,8 +3,8 @@
 same range must succeed. With --control, the file is not overwritten."""
 import os
 
-from full_pool_harness import fill_data_heap
-from operator_harness import run_test
+from harness.operator_cluster import run_test
+from full_pool_steps import fill_data_heap
 
 SIZE = 8 * 4096
 

@@ -5,7 +5,8 @@ that were saved through the mount point must stay visible there.
 import os
 import shutil
 
-from operations_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -13,7 +14,7 @@ def check_behaviour(fixture):
     copy = shutil.copy(pool, fixture.get_path("copy"))
     mount_point, other_host = fixture.mount_pool(pool), fixture.mount_pool(pool)
     write_file(mount_point + "/saved", b"saved")
-    result = fixture.run_poolfs(
+    result = fixture.run_command(
         "mount",
         "--replace",
         pool if fixture.is_control else copy,
@@ -31,4 +32,4 @@ def check_behaviour(fixture):
         )
 
 
-run_test(check_behaviour)
+run_test(check_behaviour, timeout=45, command_timeout=30)

@@ -4,7 +4,8 @@ refuse the mount. The control has no replacement."""
 import ctypes
 import os
 
-from operator_harness import run_test, wait_until
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 AT_FDCWD, AT_EMPTY_PATH = -100, 0x1000
 OPEN_TREE_CLONE, MOUNT_ATTR_IDMAP, MOVE_MOUNT_F_EMPTY_PATH = 1, 0x100000, 4
@@ -13,7 +14,7 @@ OPTIONS = ("--allow-other", "--allow-idmap")
 
 def bind_with_id_mapping(fixture, source, target):
     """The new mount shows user and group 0 as 100000."""
-    pid = fixture.start_process(["unshare", "--user", "sleep", "100"]).pid
+    pid = fixture.start_program(["unshare", "--user", "sleep", "100"]).pid
     path = f"/proc/{pid}/ns/user"
     wait_until(lambda: os.readlink(path) != os.readlink("/proc/self/ns/user"), 30)
     for name in ("uid_map", "gid_map"):

@@ -4,7 +4,10 @@ as the URL of many replicated servers. The control has a short one.
 """
 import os
 
-from operator_harness import list_mounts, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mounts import list_mounts
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):

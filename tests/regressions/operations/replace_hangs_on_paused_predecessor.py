@@ -6,7 +6,10 @@ import os
 import signal
 import time
 
-from operator_harness import list_mounts, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mounts import list_mounts
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):

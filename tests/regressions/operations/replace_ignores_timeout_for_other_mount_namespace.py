@@ -8,7 +8,11 @@ import os
 import subprocess
 import time
 
-from operator_harness import list_mounts, read_file, run_test, stop_process, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.mounts import list_mounts
+from harness.operator_cluster import run_test
+from harness.processes import stop_process
+from harness.waiting import wait_until
 
 REPLACE_TIMEOUT = 2
 WAIT_TIME = 20
@@ -25,7 +29,7 @@ def check_behaviour(fixture):
     fixture.mount_pool(pool, mount_point=mount_point)
     write_file(mount_point + "/file", b"content")
     namespace = [] if fixture.is_control else ["unshare", "--mount", "--propagation", "slave"]
-    job = fixture.start_process(
+    job = fixture.start_program(
         [*namespace, "sh", "-c", 'cd "$0" && echo && exec sleep 100', mount_point],
         stdout=subprocess.PIPE,
     )

@@ -5,7 +5,9 @@ The control has no replacement."""
 import os
 import subprocess
 
-from operator_harness import list_mounts, run_test, write_file
+from harness.files import write_file
+from harness.mounts import list_mounts
+from harness.operator_cluster import run_test
 
 RESTRICT = "mount --internal-only -o remount,bind,ro,nosuid,nodev mnt/pool"
 CHROOT = "import os; os.chroot('empty'); print(flush=True); os.read(0, 1)"
@@ -33,7 +35,7 @@ def check_behaviour(fixture):
     write_file(path + "/file", b"original")
     commands = {}
     for name, (options, script) in SANDBOXES.items():
-        job = fixture.start_process(
+        job = fixture.start_program(
             ["unshare", "--mount", *options, "sh", "-c", f"{RESTRICT} && {script}"],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,

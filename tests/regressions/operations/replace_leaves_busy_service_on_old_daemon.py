@@ -4,7 +4,8 @@ exits after it. No further mount remains in either namespace. The control has no
 import os
 import subprocess
 
-from operator_harness import read_file, run_test
+from harness.files import read_file
+from harness.operator_cluster import run_test
 
 JOB = 'cd "$0" && touch old && echo && read -r line && ln old "$0/new"'
 
@@ -20,7 +21,7 @@ def check_behaviour(fixture):
     subprocess.run(["mount", "--bind", "--make-shared", parent, parent], check=True)
     path = fixture.mount_pool(pool, mount_point=parent + "/pool")
     predecessor = fixture.daemons[path]
-    job = fixture.start_process(
+    job = fixture.start_program(
         ["unshare", "--mount", "--propagation=slave", "sh", "-c", JOB, path],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,

@@ -3,7 +3,11 @@
 
 Only a descriptor keeps the copy's mount namespace. With --control, it has an idle process.
 """
-from operations_harness import run_test
-from sandbox_harness import replace_beside_sandbox
+from harness.operator_cluster import run_test
+from sandbox_steps import replace_beside_sandbox
 
-run_test(lambda fixture: replace_beside_sandbox(fixture, is_empty=not fixture.is_control))
+run_test(
+    lambda fixture: replace_beside_sandbox(fixture, is_empty=not fixture.is_control),
+    timeout=45,
+    command_timeout=30,
+)

@@ -6,7 +6,8 @@ replacement. The control has no replacement."""
 import os
 import subprocess
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 RESTRICT = "mount --internal-only -o remount,bind,ro,nosuid,nodev mnt/pool"
 DROP_PRIVILEGES = "setpriv --reuid 4321 --regid 4321 --clear-groups"
@@ -24,7 +25,7 @@ def check_behaviour(fixture):
     os.chown(path + "/file", 4321, 4321)
     sandbox = f"unshare --map-root-user --mount --propagation slave sh -c '{JOB}'"
     script = f"{RESTRICT} && exec {DROP_PRIVILEGES} {sandbox}"
-    job = fixture.start_process(
+    job = fixture.start_program(
         ["unshare", "--mount", "--propagation", "slave", "sh", "-c", script],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,

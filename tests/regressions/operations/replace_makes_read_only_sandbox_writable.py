@@ -5,7 +5,9 @@ The control has no replacement."""
 import os
 import subprocess
 
-from operator_harness import read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 JOB = """
 mount --internal-only -o remount,bind,ro,noexec,nosuid,nodev "$1" || exit
@@ -32,7 +34,7 @@ def check_behaviour(fixture):
     mount_point = fixture.mount_pool(pool, *options, mount_point=parent + "/pool")
     write_file(mount_point + "/file", b"original")
     os.chmod(mount_point + "/file", 0o666)
-    job = fixture.start_process(
+    job = fixture.start_program(
         ["unshare", "--mount", "--propagation", "slave", "sh", "-c", JOB, "sh", mount_point],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,

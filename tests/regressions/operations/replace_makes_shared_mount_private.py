@@ -4,7 +4,7 @@
 import os
 import subprocess
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 
 def read_propagation(path):

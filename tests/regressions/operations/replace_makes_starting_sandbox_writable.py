@@ -6,7 +6,8 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from operator_harness import CLONE_NEWNS, run_test
+from harness.operator_cluster import run_test
+from harness.system_calls import CLONE_NEWNS
 
 MS_BIND, MS_SHARED, RECURSIVE_SLAVE, REMOUNT_READ_ONLY = 0x1000, 0x100000, 0x84000, 0x1027
 SANDBOX_COUNT = 100

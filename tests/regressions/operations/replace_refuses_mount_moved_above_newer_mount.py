@@ -4,7 +4,7 @@ must accept it. With --control, the tmpfs was mounted first."""
 import os
 import subprocess
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -6,14 +6,17 @@ import http.client
 import threading
 import time
 
-from operator_harness import allocate_port, read_file, run_test, wait_until
+from harness.files import read_file
+from harness.network import find_free_port
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 REPLACEMENT_COUNT = 60
 CLIENT_COUNT = 3
 
 
 def check_behaviour(fixture):
-    pool, port = fixture.create_pool("pool"), allocate_port()
+    pool, port = fixture.create_pool("pool"), find_free_port()
     options = ["--metrics-listen", f"127.0.0.1:{port}", "--fuse-transport", "dev"]
     mount_point = fixture.mount_pool(pool, *options)
     errors, stop_event = [], threading.Event()

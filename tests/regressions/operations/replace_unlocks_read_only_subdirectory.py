@@ -6,7 +6,8 @@ lacks that bind mount. The control has no replacement."""
 import os
 import subprocess
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 RESTRICT = "mount --bind -o ro mnt/pool/cache mnt/pool/cache"
 DROP_PRIVILEGES = "setpriv --reuid 4321 --regid 4321 --clear-groups"
@@ -25,7 +26,7 @@ def check_behaviour(fixture):
     os.chown(path + "/cache/file", 4321, 4321)
     sandbox = f"unshare --map-root-user --mount --propagation slave sh -c '{JOB}'"
     script = f"{RESTRICT} && exec {DROP_PRIVILEGES} {sandbox}"
-    job = fixture.start_process(
+    job = fixture.start_program(
         ["unshare", "--mount", "--propagation", "slave", "sh", "-c", script],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,

@@ -8,7 +8,10 @@ import subprocess
 import sys
 import time
 
-from operator_harness import allocate_port, read_file, run_test, wait_until
+from harness.files import read_file
+from harness.network import find_free_port
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 FILE_COUNT = 100
 JOB = """
@@ -34,7 +37,7 @@ def count_held_locks(mount_point):
 
 
 def check_behaviour(fixture):
-    pool, port = fixture.create_pool("pool"), allocate_port()
+    pool, port = fixture.create_pool("pool"), find_free_port()
     options = ("--http-listen", f"127.0.0.1:{port}", "--fuse-transport", "dev")
     mount_point = fixture.mount_pool(pool, *options)
     other_mount_point = fixture.mount_pool(pool)
@@ -43,7 +46,7 @@ def check_behaviour(fixture):
     connection.getresponse().read()
     if fixture.is_control:
         connection.close()
-    job = fixture.start_process(
+    job = fixture.start_program(
         ["unshare", "--mount", sys.executable, "-c", JOB, mount_point, str(FILE_COUNT)],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,

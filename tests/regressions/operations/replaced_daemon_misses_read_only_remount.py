@@ -5,7 +5,8 @@ import http.client
 import os
 import subprocess
 
-from operator_harness import allocate_port, run_test
+from harness.network import find_free_port
+from harness.operator_cluster import run_test
 
 
 def put_object(connection, name):
@@ -19,9 +20,9 @@ def check_behaviour(fixture):
     pool = fixture.create_pool("pool")
     # The daemon's periodic check can come before the replacement.
     for index in range(4):
-        address = f"127.0.0.1:{allocate_port()}"
+        address = f"127.0.0.1:{find_free_port()}"
         path = fixture.mount_pool(pool, "--http-listen", address)
-        fixture.run_poolfs("cache", "create", path + "/tree")
+        fixture.run_command("cache", "create", path + "/tree")
         connection = http.client.HTTPConnection(address)
         assert put_object(connection, f"/before{index}") == 201
         subprocess.run(["mount", "-i", "-c", "-o", "remount,ro", "none", path], check=True)

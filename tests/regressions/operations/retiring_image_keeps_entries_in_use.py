@@ -7,7 +7,8 @@ import os
 import subprocess
 import time
 
-from operator_harness import get_stat_errno, read_file, run_test, write_file
+from harness.files import get_stat_errno, read_file, write_file
+from harness.operator_cluster import run_test
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 MNT_DETACH = 2

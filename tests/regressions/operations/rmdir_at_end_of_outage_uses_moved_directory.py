@@ -7,7 +7,8 @@ import os
 import signal
 import time
 
-from operator_harness import run_test, wait_until
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 PROCESS_COUNT = 8
 MAX_ROUND_COUNT = 6

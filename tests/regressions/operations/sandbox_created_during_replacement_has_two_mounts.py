@@ -4,7 +4,8 @@ systemd-notify. One umount must hide the pool there. With --control, it is creat
 import os
 import subprocess
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -3,7 +3,8 @@
 `--seal lib --seal usr` does. With --control, the paths are relative to the image."""
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -14,7 +15,7 @@ def check_behaviour(fixture):
     prefix = "" if fixture.is_control else f"{base}/"
     pool = fixture.get_path("pool")
     options = "--size", "32M", "--base", base, "--seal", f"{prefix}lib", "--seal", f"{prefix}usr"
-    if (result := fixture.run_poolfs("mkfs", pool, *options, check=False)).returncode != 0:
+    if (result := fixture.run_command("mkfs", pool, *options, check=False)).returncode != 0:
         assert "cannot seal" in result.stderr and not fixture.is_control, result.stderr
         return None
     root = fixture.mount_pool(pool)

@@ -4,7 +4,8 @@ a/tool. With --control, the file has one link."""
 import errno
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):

@@ -4,7 +4,8 @@ must be refused, or seal z/tool. `--seal z` with `--seal z/link` must be accepte
 a/link is a separate symbolic link."""
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -19,8 +20,8 @@ def check_behaviour(fixture):
         os.link(f"{base}/z/link", f"{base}/a/link", follow_symlinks=False)
 
     def run_mkfs(directory):
-        return fixture.run_poolfs("mkfs", fixture.get_path(directory), "--size", "32M", "--base",
-                                  base, "--seal", directory, "--seal", "z/link", check=False)
+        return fixture.run_command("mkfs", fixture.get_path(directory), "--size", "32M", "--base",
+                                   base, "--seal", directory, "--seal", "z/link", check=False)
 
     failures = []
     if run_mkfs("a").returncode == 0:

@@ -4,7 +4,8 @@ resolves to. With --control, `lib` is a directory."""
 import errno
 import os
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 
 def is_sealed(directory):
@@ -26,7 +27,7 @@ def check_behaviour(fixture):
     for index, paths in enumerate((["lib"], ["lib/.."], ["absent/.."], ["lib", "usr"])):
         pool = fixture.get_path(f"pool{index}")
         options = [f"--seal={path}" for path in paths]
-        result = fixture.run_poolfs(
+        result = fixture.run_command(
             "mkfs", pool, "--size", "16M", "--base", base, *options, check=False, cwd=base
         )
         if result.returncode != 0:

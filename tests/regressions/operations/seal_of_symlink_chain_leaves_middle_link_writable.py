@@ -4,7 +4,8 @@ the target of cc. Likewise for lib -> current/lib with current -> v1. With --con
 names its final target."""
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -23,7 +24,7 @@ def check_behaviour(fixture):
     ):
         pool = fixture.get_path(f"pool-{link}")
         options = "--size", "32M", "--base", base, "--seal", link, "--seal", target
-        if (result := fixture.run_poolfs("mkfs", pool, *options, check=False)).returncode != 0:
+        if (result := fixture.run_command("mkfs", pool, *options, check=False)).returncode != 0:
             assert "cannot seal" in result.stderr and not fixture.is_control, result.stderr
             continue
         root = fixture.mount_pool(pool)

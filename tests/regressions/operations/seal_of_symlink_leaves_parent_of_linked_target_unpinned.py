@@ -3,7 +3,8 @@
 refused, or pin z. With --control, z/tool is a separate file."""
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -18,7 +19,7 @@ def check_behaviour(fixture):
     os.symlink("z/tool", f"{base}/link")
     pool = fixture.get_path("pool")
     options = "--size", "32M", "--base", base, "--seal", "a", "--seal", "link"
-    if (result := fixture.run_poolfs("mkfs", pool, *options, check=False)).returncode != 0:
+    if (result := fixture.run_command("mkfs", pool, *options, check=False)).returncode != 0:
         assert "cannot seal" in result.stderr, result.stderr
         return None
     root = fixture.mount_pool(pool)

@@ -3,7 +3,8 @@
 being replaced, since it decides what `cc` reaches. With --control, cc -> libexec/cc."""
 import os
 
-from operator_harness import read_file, run_test, write_file
+from harness.files import read_file, write_file
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -14,7 +15,7 @@ def check_behaviour(fixture):
     os.symlink("libexec/cc" if fixture.is_control else "bin/../libexec/cc", f"{base}/cc")
     pool = fixture.get_path("pool")
     options = "--size", "32M", "--base", base, "--seal", "cc", "--seal", "libexec"
-    if (result := fixture.run_poolfs("mkfs", pool, *options, check=False)).returncode != 0:
+    if (result := fixture.run_command("mkfs", pool, *options, check=False)).returncode != 0:
         assert "cannot seal" in result.stderr and not fixture.is_control, result.stderr
         return None
     root = fixture.mount_pool(pool)

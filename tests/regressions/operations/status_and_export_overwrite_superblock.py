@@ -6,7 +6,7 @@ open.
 import os
 import subprocess
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -22,7 +22,7 @@ def check_behaviour(fixture):
                 timeout=30,
                 preexec_fn=None if fixture.is_control else lambda: os.close(descriptor),
             )
-        if fixture.run_poolfs("fsck", pool, check=False).returncode != 0:
+        if fixture.run_command("fsck", pool, check=False).returncode != 0:
             with open(pool, "rb") as file:
                 failures.append(
                     f"after `{command} {descriptor}>&-` the pool starts with {file.read(16)!r}"

@@ -2,7 +2,7 @@
 """`image add` must refuse a global pax header that it cannot apply, and accept a comment."""
 import tarfile
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 
 def check_behaviour(fixture):
@@ -12,7 +12,7 @@ def check_behaviour(fixture):
     for key in "uid", "gid", "mtime", "comment":
         with tarfile.open(archive, "w:gz", pax_headers={"note": "a\n9 uid=1", key: "77"}) as stream:
             stream.addfile(tarfile.TarInfo("file"))
-        result = fixture.run_poolfs("image", "add", pool, f"images/{key}", archive, check=False)
+        result = fixture.run_command("image", "add", pool, f"images/{key}", archive, check=False)
         if (f'sets "{key}" in a global pax header' in result.stderr) == (key == "comment"):
             return f"a global {key} gives {result}"
     images = list(fixture.list_images(pool))

@@ -4,7 +4,8 @@ import os
 import struct
 import subprocess
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 # The permissions of the group's entry and of the mask.
 PERMISSIONS = {"masked": (6, 0), "denied": (0, 6), "partial": (6, 5)}
@@ -25,7 +26,7 @@ def check_behaviour(fixture):
     for index, options in enumerate((["--acls"], ["--xattrs"], ["--acls", "--xattrs"])):
         archive = fixture.get_path(f"source{index}.tar")
         subprocess.run(["tar", *options, "-C", source, "-cf", archive, "."], check=True)
-        fixture.run_poolfs("image", "add", pool, f"images/{index}", archive)
+        fixture.run_command("image", "add", pool, f"images/{index}", archive)
         for name, (group, mask) in PERMISSIONS.items():
             mode = os.stat(f"{root}/images/{index}/{name}").st_mode & 0o777
             if mode != 0o600 | (group & mask) << 3:

@@ -6,14 +6,16 @@ out. After that job has ended, `umount` must end the daemon. The control has no 
 import os
 import subprocess
 
-from operator_harness import read_file, run_test, wait_until
+from harness.files import read_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 RESTRICT = "mount --internal-only -o remount,bind,ro,nosuid,nodev mnt/pool"
 
 
 def start_sandbox(fixture, directory, *options):
     script = f"{RESTRICT} && cd {directory} && echo && exec cat"
-    job = fixture.start_process(
+    job = fixture.start_program(
         ["unshare", "--mount", "--propagation", "slave", *options, "sh", "-c", script],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,

@@ -2,18 +2,21 @@
 """Each command accepts a token from a pipe, which can be read only once. The control uses a file.
 """
 
-from operator_harness import allocate_port, read_file, run_test, wait_until, write_file
+from harness.files import read_file, write_file
+from harness.network import find_free_port
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):
-    pool, address = fixture.create_pool("pool"), f"127.0.0.1:{allocate_port()}"
+    pool, address = fixture.create_pool("pool"), f"127.0.0.1:{find_free_port()}"
     write_file(fixture.get_path("token"), b"a token of more than thirty-two bytes")
     write_file(fixture.get_path("log"), b"")
     token = "token" if fixture.is_control else "<(cat token)"
 
     def start_command(arguments):
         script = f'exec "$0" {arguments} --token-file {token} 2>> log'
-        return fixture.start_process(["bash", "-c", script, fixture.binary], cwd=fixture.directory)
+        return fixture.start_program(["bash", "-c", script, fixture.binary], cwd=fixture.directory)
 
     server = start_command(f"serve {pool} --listen {address} >> log")
     log_path = fixture.get_path("log")

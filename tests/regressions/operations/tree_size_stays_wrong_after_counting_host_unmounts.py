@@ -6,7 +6,9 @@ import random
 import threading
 import time
 
-from operator_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 
 def check_behaviour(fixture):
@@ -15,7 +17,7 @@ def check_behaviour(fixture):
     roots = [fixture.mount_pool(url), fixture.mount_pool(pool)]
     counting_root = roots[1]
     options = "--independent", "--max-size", "200M"
-    fixture.run_poolfs("cache", "create", f"{counting_root}/cache", *options)
+    fixture.run_command("cache", "create", f"{counting_root}/cache", *options)
     is_stopped = threading.Event()
 
     def change_files(root):
@@ -28,7 +30,7 @@ def check_behaviour(fixture):
         thread.start()
     for _ in range(4):
         time.sleep(1)
-        fixture.run_poolfs("cache", "create", f"{counting_root}/cache", *options)
+        fixture.run_command("cache", "create", f"{counting_root}/cache", *options)
     is_stopped.set()
     for thread in threads:
         thread.join()

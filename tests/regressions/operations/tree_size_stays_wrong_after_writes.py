@@ -8,7 +8,9 @@ import multiprocessing
 import os
 import time
 
-from operator_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.waiting import wait_until
 
 BLOCK_COUNTS = [1, 2, 1, 4, 1, 8, 13, 3]
 BUDGET = 2 << 20
@@ -27,7 +29,7 @@ def check_behaviour(fixture):
     roots = [fixture.mount_pool(pool) for _ in range(4)]
     trees = [f"{roots[0]}/{index}" for index in range(len(BLOCK_COUNTS))]
     for tree in trees:
-        fixture.run_poolfs("cache", "create", tree, "--independent", "--max-size", str(BUDGET))
+        fixture.run_command("cache", "create", tree, "--independent", "--max-size", str(BUDGET))
 
     def list_wrong_sizes():
         """Returns pairs of a reported and a true size."""

@@ -9,7 +9,8 @@ import shutil
 import threading
 import time
 
-from operator_harness import run_test, write_file
+from harness.files import write_file
+from harness.operator_cluster import run_test
 
 DIRECTORY_COUNT = 10
 DURATION_SECONDS = 15
@@ -30,7 +31,7 @@ def check_behaviour(fixture):
     binary = shutil.copy(fixture.binary, fixture.get_path("poolfs"))
     pool = fixture.create_pool("pool")
     first, second = (fixture.mount_pool(pool, "--allow-other") for _ in range(2))
-    fixture.run_poolfs("cache", "create", f"{first}/cache", "--independent")
+    fixture.run_command("cache", "create", f"{first}/cache", "--independent")
     subtree = f"{first}/cache/project"
     user = 0 if fixture.is_control else 1234
     deadline = time.monotonic() + DURATION_SECONDS
@@ -42,7 +43,7 @@ def check_behaviour(fixture):
         stop_event = threading.Event()
         arguments = (f"{second}/cache/project", paths, stop_event)
         (mover := threading.Thread(target=move_entries, args=arguments)).start()
-        result = fixture.run_poolfs(
+        result = fixture.run_command(
             "prune", subtree, "--created-by", "0", check=False, binary=binary, user=user
         )
         stop_event.set()

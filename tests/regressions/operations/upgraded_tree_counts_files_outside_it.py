@@ -5,8 +5,9 @@ files, and their removal must not change its size. A file with a name in the tre
 import os
 import struct
 
-from operator_harness import run_test, write_file
-from records_harness import INODE_KIND, TREE_KIND, find_record, write_record
+from harness.files import write_file
+from harness.operator_cluster import run_test
+from harness.records import INODE_KIND, TREE_KIND, find_record, write_record
 
 LINK_COUNTS = {4096: 1, 2 * 4096: 2, 3 * 4096: 40}  # By the size of the file.
 SHARED_SIZE = 10 * 4096
@@ -34,7 +35,7 @@ def can_append(path):
 def check_behaviour(fixture):
     pool = fixture.create_pool("pool", size="64M")
     root = fixture.mount_pool(pool)
-    fixture.run_poolfs("cache", "create", f"{root}/cache", "--max-size", "4M")
+    fixture.run_command("cache", "create", f"{root}/cache", "--max-size", "4M")
     for size, link_count in LINK_COUNTS.items():
         write_file(f"{root}/cache/output", b"x" * size)
         for index in range(link_count):
@@ -46,7 +47,7 @@ def check_behaviour(fixture):
     if not fixture.is_control:
         write_previous_records(pool)
     root = fixture.mount_pool(pool)
-    fixture.run_poolfs("cache", "create", f"{root}/cache")
+    fixture.run_command("cache", "create", f"{root}/cache")
     for size, link_count in LINK_COUNTS.items():
         if not can_append(f"{root}/{size}-0"):
             return f"an append fails for a file whose {link_count} names are outside all trees"
@@ -56,7 +57,7 @@ def check_behaviour(fixture):
     os.unlink(f"{root}/cache/shared")
     write_file(f"{root}/cache/new", b"x" * SHARED_SIZE)
     fixture.unmount_pool(root)
-    fixture.run_poolfs("fsck", pool)
+    fixture.run_command("fsck", pool)
     if (size := fixture.get_status(pool)["cache_trees"][0]["size"]) != SHARED_SIZE:
         return f"status shows {size} bytes for a tree of {SHARED_SIZE}"
 

@@ -11,7 +11,7 @@ import subprocess
 import threading
 import time
 
-from operator_harness import run_test
+from harness.operator_cluster import run_test
 
 TEST_SECONDS = 20
 DIRECTORY_COUNT = 200
@@ -32,7 +32,7 @@ def check_behaviour(fixture):
     os.umask(0)
     pool = fixture.create_pool("pool")
     tree, other_tree = (fixture.mount_pool(pool, "--allow-other") + "/cache" for _ in range(2))
-    fixture.run_poolfs("cache", "create", tree, "--independent")
+    fixture.run_command("cache", "create", tree, "--independent")
     # The user may lack search permission for the directory of the binary.
     binary = shutil.copy(fixture.binary, f"{tree}/../poolfs")
     for index in range(DIRECTORY_COUNT):
@@ -49,7 +49,7 @@ def check_behaviour(fixture):
             stop_event.set()
         mover = threading.Thread(target=move_directory, args=(other_tree, paths, stop_event))
         mover.start()
-        result = fixture.run_poolfs(
+        result = fixture.run_command(
             "prune", tree, "--created-by", str(USER_ID), check=False, binary=binary, **CREDENTIALS
         )
         stop_event.set()

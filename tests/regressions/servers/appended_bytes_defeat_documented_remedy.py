@@ -8,7 +8,8 @@ All servers are stopped, the file of member 0's backup grows by 2 MiB, the serve
 import os
 import signal
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 
 def test(ring, is_control):
@@ -31,7 +32,7 @@ def test(ring, is_control):
         if not ring.wait_for_redundancy(25):
             statuses = [server.poll() for server in ring.servers.values()]
             return f"the pool is not redundant after the remedy; server exit statuses: {statuses}"
-    if read_file(ring.mount_pool() + "/file") != content:
+    if try_read_file(ring.mount_pool() + "/file") != content:
         return "the file differs"
 
 

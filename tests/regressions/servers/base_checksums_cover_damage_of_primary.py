@@ -9,7 +9,8 @@ import mmap
 import os
 import signal
 
-from servers_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
 
 
 def test(network, is_control):
@@ -28,7 +29,7 @@ def test(network, is_control):
         memory[memory.find(content[1 << 19:][:64])] ^= 0 if is_control else 1
     network.run_command("operator", "upgrade", "--base-checksums", url).check_returncode()
     for description in ("the primary", "the former backup"):
-        result = read_file(network.mount_pool("host", url) + "/file")
+        result = try_read_file(network.mount_pool("host", url) + "/file")
         if result != content:
             return f"the read from {description} gives {result!r:.60}"
         network.unmount_pool("host")

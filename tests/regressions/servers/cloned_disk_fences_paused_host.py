@@ -9,8 +9,8 @@ import json
 import shutil
 import signal
 
-from scenario_harness import boot_machine
-from servers_harness import run_test
+from harness.network_cluster import run_test
+from scenario_steps import boot_machine
 
 
 def test(network, is_control):

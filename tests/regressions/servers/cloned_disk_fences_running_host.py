@@ -9,8 +9,8 @@ import fcntl
 import os
 import shutil
 
-from scenario_harness import boot_machine
-from servers_harness import run_test
+from harness.network_cluster import run_test
+from scenario_steps import boot_machine
 
 
 def open_lock_file(mount_point):

@@ -4,7 +4,7 @@
 All three machines of a ring are replaced in turn while no packet of theirs reaches a host.
 Expected: its mount then reads its file. With --control, the daemon is only stopped.
 """
-from scenario_harness import replace_machines_during_pause
-from servers_harness import run_test
+from harness.network_cluster import run_test
+from scenario_steps import replace_machines_during_pause
 
 run_test(lambda network, is_control: replace_machines_during_pause(network, 3, not is_control))

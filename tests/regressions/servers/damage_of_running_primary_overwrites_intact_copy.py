@@ -9,7 +9,8 @@ import mmap
 import os
 import signal
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 
 def test(ring, is_control):
@@ -17,7 +18,7 @@ def test(ring, is_control):
     write_file(ring.mount_pool() + "/file", content)
     ring.stop_server(2, signal.SIGTERM)
     # This read also waits until member 1 serves without its backup.
-    assert read_file(ring.mount_pool() + "/file") == content
+    assert try_read_file(ring.mount_pool() + "/file") == content
     paths = [ring.get_pool_path(1), ring.get_pool_path(2) + ".1"]
     with open(paths[is_control], "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
         markers = (content[start:start + 512] for start in range(0, len(content), 65536))
@@ -26,7 +27,7 @@ def test(ring, is_control):
             memory[offset:offset + len(marker)] = bytes(len(marker))
     ring.start_server(2)
     ring.wait_for_redundancy(60)
-    if not any(marker in read_file(path) for path in paths):
+    if not any(marker in try_read_file(path) for path in paths):
         return "the catch-up copied the damaged block over the intact one"
 
 

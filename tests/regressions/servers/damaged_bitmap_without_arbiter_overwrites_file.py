@@ -12,7 +12,9 @@ import mmap
 import os
 import struct
 
-from servers_harness import read_file, run_test, wait_until
+from harness.files import try_read_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 BLOCK_SIZE = 4096
 WORD_SIZE = 16
@@ -108,7 +110,7 @@ def test(network, is_control):
     assert network.wait_for_redundancy(url, 90), network.read_log("a")
     result = network.run_command("operator", "fsck", "--repair", url, timeout=90)
     print(network.read_log("a", 12) + result.stdout[-400:])
-    actual = read_file(network.mount_pool("host", url) + "/file")
+    actual = try_read_file(network.mount_pool("host", url) + "/file")
     if isinstance(actual, OSError):
         return f"the read of the first file gives {actual}"
     if actual != content:

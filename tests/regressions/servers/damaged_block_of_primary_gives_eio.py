@@ -5,8 +5,9 @@ backup. One bit is flipped in the running primary. --control flips the bit in th
 import errno
 import os
 
-from records_harness import write_bytes
-from servers_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.records import write_bytes
 
 
 def test_read(network, is_control):
@@ -21,8 +22,8 @@ def test_read(network, is_control):
     write_file(network.mount_pool("host", url) + "/result", content)
     network.unmount_pool("host")
     path = network.get_pool_path("b" if is_control else "a")
-    write_bytes(path, read_file(path).index(content[:4096]), bytes([content[0] ^ 1]))
-    result = read_file(network.mount_pool("host", url) + "/result")
+    write_bytes(path, try_read_file(path).index(content[:4096]), bytes([content[0] ^ 1]))
+    result = try_read_file(network.mount_pool("host", url) + "/result")
     if isinstance(result, OSError):
         return f"the backup is intact, but the read gives {errno.errorcode[result.errno]}"
     return None if result == content else "the read gives wrong bytes"

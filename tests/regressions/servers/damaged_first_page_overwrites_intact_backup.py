@@ -8,7 +8,8 @@ import os
 import signal
 import sys
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 # The marks are between offset 1024 and the dirty flag (offset 2048).
 MARK_OFFSETS = range(1024, 2048, 16)
@@ -47,7 +48,7 @@ def test(ring, is_control):
         path = ring.mount_pool()
     except RuntimeError as error:
         return f"offset {offset}, is_backup_intact={is_backup_intact}: {str(error).strip()}"
-    return None if read_file(path + "/file") == content else "the file is unreadable"
+    return None if try_read_file(path + "/file") == content else "the file is unreadable"
 
 
 run_test(test)

@@ -6,7 +6,8 @@ One bit of the format version in a stopped server's file is flipped. --control f
 import os
 import signal
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 FORMAT_VERSION_OFFSET = 8
 
@@ -25,7 +26,7 @@ def test(ring, is_control):
         if not ring.wait_for_redundancy(30):
             print(ring.read_log("server0"))
             return f"member 0 did not become redundant with format version {version ^ mask}"
-    if read_file(ring.mount_pool() + "/file") != content:
+    if try_read_file(ring.mount_pool() + "/file") != content:
         return "the file has changed"
 
 

@@ -7,7 +7,8 @@ the backup.
 """
 import os
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 HIGH_WATER_MARK_OFFSET = 1024 + 16
 
@@ -24,7 +25,7 @@ def test(ring, is_control):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
     result = ring.run_command("fsck", "--repair", ring.url)
     try:
-        is_readable = read_file(ring.mount_pool() + "/file") == content
+        is_readable = try_read_file(ring.mount_pool() + "/file") == content
     except RuntimeError as error:
         print(error)
         is_readable = False

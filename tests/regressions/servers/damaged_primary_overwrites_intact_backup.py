@@ -10,7 +10,8 @@ import os
 import signal
 import time
 
-from replication_harness import read_file, read_partitions, run_test, write_partitions
+from harness.files import try_read_file
+from harness.ring_cluster import read_partitions, run_test, write_partitions
 
 
 def test_damage(ring, is_control):
@@ -31,12 +32,12 @@ def test_damage(ring, is_control):
         marker = next(marker for marker in markers if memory.find(marker) >= 0)
         offset = memory.find(marker)
         memory[offset:offset + 512] = bytes(512)
-    assert marker in read_file(intact_path)
+    assert marker in try_read_file(intact_path)
     if not ring.start_servers():
         print(ring.run_command("promote", ring.url, "--force"))
         ring.wait_for_redundancy()
     result = read_partitions(ring.mount_pool(), content)
-    if result != content and marker not in read_file(intact_path):
+    if result != content and marker not in try_read_file(intact_path):
         print(ring.read_log("server2"))
         return f"the damaged file overwrote the intact copy; read gives {result!r:.60}"
 

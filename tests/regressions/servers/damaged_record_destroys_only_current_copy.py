@@ -7,7 +7,8 @@ The bit is in `log_id`, which a sole file does not use. --control flips no bit.
 import os
 import signal
 
-from replication_harness import run_test, write_file
+from harness.files import write_file
+from harness.ring_cluster import run_test
 
 LOG_ID_OFFSET = 2088
 

@@ -8,7 +8,7 @@ import os
 import signal
 import time
 
-from replication_harness import run_test
+from harness.ring_cluster import run_test
 
 
 def test_term(ring, is_control):

@@ -10,7 +10,9 @@ import os
 import threading
 import time
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 
 def test(network, is_control):
@@ -29,7 +31,7 @@ def test(network, is_control):
     write_file(holder_path + "/data", os.urandom(1 << 20))
     time.sleep(1)
     network.stop_server("b")
-    reader = threading.Thread(target=read_file, args=(holder_path + "/data",), daemon=True)
+    reader = threading.Thread(target=try_read_file, args=(holder_path + "/data",), daemon=True)
     reader.start()
     time.sleep(0.5)
     network.set_blocked_pairs([("holder", "a")], "meta l4proto tcp reject with tcp reset")

@@ -8,7 +8,9 @@ import os
 import shutil
 import signal
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 
 class ProcedureError(Exception):
@@ -56,7 +58,7 @@ class Operator:
         path = self.network.try_mount("host", url)
         if path is None:
             raise ProcedureError(self.network.read_log("host", 1))
-        if {name: read_file(f"{path}/{name}") for name in os.listdir(path)} != self.files:
+        if {name: try_read_file(f"{path}/{name}") for name in os.listdir(path)} != self.files:
             raise ProcedureError("the files differ")
         name = f"file{len(self.files)}"
         self.files[name] = os.urandom(1 << 20)

@@ -8,8 +8,8 @@ import glob
 import os
 import signal
 
-from replication_harness import run_test
-from servers_harness import wait_until
+from harness.ring_cluster import run_test
+from harness.waiting import wait_until
 
 # Both exceed the program's own highest level, which POOLFS_TEST_HIGHEST_LEVEL can only raise.
 EARLIER, LATER = 100, 101

@@ -13,7 +13,8 @@ import signal
 import subprocess
 import time
 
-from replication_harness import find_port_pair, run_test
+from harness.network import find_port_pair
+from harness.ring_cluster import run_test
 
 HOST_COUNT, CLIENTS_PER_HOST, OPERATIONS_PER_SECOND = 8, 96, 1500
 DESCRIPTOR_LIMIT = 50 * HOST_COUNT

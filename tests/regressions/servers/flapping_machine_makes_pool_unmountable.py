@@ -10,7 +10,9 @@ import os
 import signal
 import time
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 MACHINES = ["a", "b", "c"]
 
@@ -41,7 +43,7 @@ def test(network, is_control):
     if path is None:
         print(network.run_command("operator", "promote", url, "--force").stdout)
         return "no host can mount the pool: " + network.read_log("new", 1).strip()
-    if read_file(path + "/file") != content:
+    if try_read_file(path + "/file") != content:
         return "the new mount cannot read the file"
 
 

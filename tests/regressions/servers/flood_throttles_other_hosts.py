@@ -14,7 +14,8 @@ import statistics
 import threading
 import time
 
-from replication_harness import find_port_pair, run_test
+from harness.network import find_port_pair
+from harness.ring_cluster import run_test
 
 SMALL_OBJECT, LARGE_OBJECT = bytes(16_000), bytes(8_000_000)
 FLOOD_CLIENT_COUNT = 8

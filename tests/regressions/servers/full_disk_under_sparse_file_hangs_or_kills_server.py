@@ -10,7 +10,9 @@ import signal
 import threading
 import time
 
-from servers_harness import read_file, run_checked, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.processes import run_checked
 
 
 def test(network, is_control):
@@ -26,7 +28,6 @@ def test(network, is_control):
         "servers-disk",
         directory,
     )
-    network.mount_points.append(directory)
     run_checked("cp", "--sparse=always", original_path, pool_path)
     network.start_single_server("server")
     time.sleep(1)
@@ -56,7 +57,7 @@ def test(network, is_control):
     if status is not None and status < 0:
         return (
             f"the server was killed by {signal.Signals(-status).name} without a message; reading a"
-            f" saved file gives {read_file(path + '/file0')!r:.40}"
+            f" saved file gives {try_read_file(path + '/file0')!r:.40}"
         )
 
 

@@ -8,7 +8,8 @@ import os
 import signal
 import time
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 
 def test_restarts(ring, is_control):
@@ -23,14 +24,16 @@ def test_restarts(ring, is_control):
         time.sleep(0.25)
         assert os.listdir(mount_point) == ["file"]
         if is_control and restart_index % 10 == 0:
-            assert read_file(mount_point + "/file") == content
-    result = read_file(mount_point + "/file")
+            assert try_read_file(mount_point + "/file") == content
+    result = try_read_file(mount_point + "/file")
     if result != content:
         time.sleep(2)
         print(
-            ring.read_log("mount0", 3), "second read:", repr(read_file(mount_point + "/file"))[:60]
+            ring.read_log("mount0", 3),
+            "second read:",
+            repr(try_read_file(mount_point + "/file"))[:60],
         )
-        print("a new mount reads the file:", read_file(ring.mount_pool() + "/file") == content)
+        print("a new mount reads the file:", try_read_file(ring.mount_pool() + "/file") == content)
         return f"read gives {result!r:.60} although no change was lost"
 
 

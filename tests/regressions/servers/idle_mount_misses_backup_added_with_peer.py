@@ -10,7 +10,8 @@ import os
 import signal
 import time
 
-from servers_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
 
 
 def test(network, is_control):
@@ -30,10 +31,10 @@ def test(network, is_control):
         time.sleep(3)
     assert network.wait_for_redundancy(url) and len(network.get_members(url)) == 2
     if is_control:
-        assert read_file(path + "/file") == content
+        assert try_read_file(path + "/file") == content
     time.sleep(5)
     network.stop_server("a1", signal.SIGKILL)
-    result = read_file(path + "/file")
+    result = try_read_file(path + "/file")
     if result != content:
         print(network.read_log("b1", 2) + network.read_log("host", 2))
         return f"the read gives {result!r:.40} although member 1's backup has taken over"

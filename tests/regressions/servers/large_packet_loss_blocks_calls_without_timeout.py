@@ -10,7 +10,7 @@ import os
 import threading
 import time
 
-from servers_harness import run_test
+from harness.network_cluster import run_test
 
 
 def test(network, is_control):

@@ -10,7 +10,9 @@ import mmap
 import os
 import signal
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 # A catch-up compares 16 MiB in each round trip, so it takes at least 3.2 s.
 POOL_SIZE = "256M"
@@ -54,7 +56,7 @@ def test(network, is_control):
     if not network.wait_for_redundancy(url, 120):
         return "the member has not recovered; the intact server logs: " + network.read_log("b")
     root = network.mount_pool("host", url)
-    if {name: read_file(f"{root}/{name}") for name in files} != files:
+    if {name: try_read_file(f"{root}/{name}") for name in files} != files:
         return "a file is not readable"
 
 

@@ -10,7 +10,8 @@ import mmap
 import os
 import signal
 
-from servers_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
 
 # A catch-up compares 16 MiB in each round trip, so it takes at least 3.2 s.
 POOL_SIZE = "256M"
@@ -70,7 +71,7 @@ def test(network, is_control):
         if "no running replica has a complete file" in error:
             return "the pool is lost; `promote --force` gives: " + error.strip()
         assert network.wait_for_redundancy(url, 90), network.read_log("b")
-    result = read_file(network.mount_pool("host", url) + "/undamaged")
+    result = try_read_file(network.mount_pool("host", url) + "/undamaged")
     if result != files["undamaged"]:
         return f"the read of a file that had no damage gives {result!r:.60}"
 

@@ -8,7 +8,8 @@ redundant. Expected: every write succeeds. With --control, a is cut off from c t
 import os
 import time
 
-from servers_harness import run_test, write_file
+from harness.files import write_file
+from harness.network_cluster import run_test
 
 
 def test(network, is_control):

@@ -9,7 +9,9 @@ failover, and succeeds. With --control, the server is killed one second before t
 import threading
 import time
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 
 def test(network, is_control):
@@ -31,7 +33,7 @@ def test(network, is_control):
     path = network.try_mount("host", url)
     if path is None:
         return "the mount failed: " + network.read_log("host", 1).strip()
-    return None if read_file(path + "/file") == b"content" else "the file is unreadable"
+    return None if try_read_file(path + "/file") == b"content" else "the file is unreadable"
 
 
 run_test(test)

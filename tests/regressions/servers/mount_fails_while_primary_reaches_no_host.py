@@ -8,7 +8,8 @@ With --control, the machine is cut off from the other servers too.
 import os
 import time
 
-from servers_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
 
 
 def test(network, is_control):
@@ -22,7 +23,7 @@ def test(network, is_control):
         if path := network.try_mount("new", url):
             return (
                 None
-                if read_file(path + "/file") == content
+                if try_read_file(path + "/file") == content
                 else "the new mount cannot read the file"
             )
     print(network.run_command("operator", "status", url).stdout)

@@ -8,8 +8,9 @@ import glob
 import os
 import signal
 
-from replication_harness import find_port_pair, run_test
-from servers_harness import wait_until
+from harness.network import find_port_pair
+from harness.ring_cluster import run_test
+from harness.waiting import wait_until
 
 
 def count_messages(ring, index, text):

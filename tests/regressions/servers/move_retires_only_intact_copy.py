@@ -10,7 +10,9 @@ import os
 import signal
 import time
 
-from replication_harness import find_port_pair, read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network import find_port_pair
+from harness.ring_cluster import run_test
 
 
 def flip_data_bit(path, content):
@@ -53,7 +55,7 @@ def test(ring, is_control):
         print([line for line in ring.read_log("server1", 1000).splitlines() if "repaired" in line])
     result = ring.run_command("fsck", "--repair", ring.url)
     print(result.stdout + result.stderr)
-    actual = read_file(ring.mount_pool() + "/file")
+    actual = try_read_file(ring.mount_pool() + "/file")
     if actual != content:
         return f"the file, of which the backup had an intact copy, gives {actual!r:.60}"
 

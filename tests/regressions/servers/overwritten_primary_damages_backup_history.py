@@ -12,7 +12,10 @@ import sys
 import threading
 import time
 
-from servers_harness import read_file, run_checked, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.processes import run_checked
+from harness.waiting import wait_until
 
 MACHINES = ["a", "b", "c"]
 # Waits up to 0.1 s for a change of the batch history, so that the overwrite coincides with a batch.
@@ -30,7 +33,7 @@ def test(network, is_control):
     url = network.start_ring(MACHINES)
     path = network.mount_pool("host", url, "--reconnect-timeout", "5s")
     network.stop_server("b")
-    old_page = read_file(network.get_pool_path("b"))[:4096]
+    old_page = try_read_file(network.get_pool_path("b"))[:4096]
     network.start_ring_server("b", MACHINES)
     assert network.wait_for_redundancy(url)
     errors, stop_event, content = [], threading.Event(), os.urandom(1 << 20)

@@ -7,8 +7,9 @@ Expected: soon after the pause, only machines of the new list have a role.
 import json
 import signal
 
-from replication_harness import find_port_pair, run_test
-from servers_harness import wait_until
+from harness.network import find_port_pair
+from harness.ring_cluster import run_test
+from harness.waiting import wait_until
 
 
 def test(ring, is_control):

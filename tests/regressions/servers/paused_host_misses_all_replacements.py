@@ -4,7 +4,7 @@
 All three machines of a ring are replaced in turn while a mount's daemon is stopped. Expected: the
 mount then reads its file. With --control, one machine is replaced.
 """
-from scenario_harness import replace_machines_during_pause
-from servers_harness import run_test
+from harness.network_cluster import run_test
+from scenario_steps import replace_machines_during_pause
 
 run_test(lambda network, is_control: replace_machines_during_pause(network, 1 if is_control else 3))

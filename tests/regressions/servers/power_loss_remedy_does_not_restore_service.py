@@ -12,7 +12,8 @@ import shutil
 import signal
 import time
 
-from servers_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
 
 MACHINES = ["a", "b", "c", "d"]
 
@@ -46,7 +47,7 @@ def test(network, is_control):
         print(network.run_command("operator", "promote", url, "--force").stdout)
         network.wait_for_redundancy(url, 5)
         if path := network.try_mount("host", url):
-            return None if read_file(path + "/file") == content else "the file is lost"
+            return None if try_read_file(path + "/file") == content else "the file is lost"
         print(network.read_log("host", 1))
     return (
         "after the remedy was applied twice, no host can mount: "

@@ -10,7 +10,8 @@ import shutil
 import signal
 import time
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 
 def cut_power(ring, index):
@@ -47,7 +48,7 @@ def test(ring, is_control):
     if "fsck --accept" in accept_and_promote(ring, map(ring.get_pool_path, range(3))):
         accept_and_promote(ring, [ring.get_pool_path(1) + ".1"])
     assert ring.wait_for_redundancy(60), ring.run_command("status", ring.url).stdout
-    content = read_file(ring.mount_pool() + "/file")
+    content = try_read_file(ring.mount_pool() + "/file")
     if content != b"new":
         return f"the confirmed file gives {content}"
 

@@ -13,7 +13,8 @@ import re
 import struct
 import time
 
-from replication_harness import read_file, run_test
+from harness.files import try_read_file
+from harness.ring_cluster import run_test
 
 BLOCK_SIZE = 4096
 WORD_SIZE = 16
@@ -37,7 +38,7 @@ def append_until_full(path):
 
 def compute_block_masks(ring, content):
     """Returns, for each word of member 0's data bitmap, the bits of the blocks with `content`."""
-    members = [read_file(ring.get_pool_path(index)) for index in range(len(ring.machines))]
+    members = [try_read_file(ring.get_pool_path(index)) for index in range(len(ring.machines))]
     (block_count,) = struct.unpack_from("<Q", members[0], BLOCK_COUNT_OFFSET)
     heap_offset = len(members[0]) - (block_count + 1) * BLOCK_SIZE  # The trailer's page follows.
     masks = [0] * (block_count // BLOCKS_PER_WORD)
@@ -103,7 +104,7 @@ def test(ring, is_control):
             if line.startswith(("error", "re")) and "  " not in line
         ]
     )
-    actual = read_file(ring.mount_pool() + "/file")
+    actual = try_read_file(ring.mount_pool() + "/file")
     if isinstance(actual, OSError):
         return f"the existing file gives {actual}"
     if actual != content:

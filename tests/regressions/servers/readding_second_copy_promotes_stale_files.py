@@ -10,7 +10,8 @@ are removed before the second copy is added.
 import os
 import time
 
-from servers_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
 
 MACHINES = ["a", "b", "c"]
 
@@ -65,7 +66,7 @@ def test(network, is_control):
         accept_primary_files(network)
         url = start_single_copy(network)
     path = network.mount_pool("host", url)
-    if read_file(path + "/new") != content:
+    if try_read_file(path + "/new") != content:
         return (
             "the file that was saved with one copy is lost from both replicas; the pool has"
             f" {os.listdir(path)}"

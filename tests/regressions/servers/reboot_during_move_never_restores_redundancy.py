@@ -9,7 +9,9 @@ import os
 import signal
 import time
 
-from servers_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 
 def test(network, is_control):

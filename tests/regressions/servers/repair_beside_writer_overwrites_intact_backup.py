@@ -9,7 +9,9 @@ Expected: `old` is readable afterwards. --control writes after the repair.
 import os
 import struct
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 BLOCK_SIZE = 4096
 MAX_FILE_COUNT = 1000
@@ -24,7 +26,7 @@ def read_bytes(path, offset, size):
 
 
 def find_checksum_offset(path, content):
-    image = read_file(path)
+    image = try_read_file(path)
     record_count, block_count = struct.unpack_from("<2Q", image, 168)
     record_heap = (4096 + struct.unpack_from("<Q", image, 136)[0] + 4095) // 4096 * 4096
     data_heap = (record_heap + record_count * 192 + 4095) // 4096 * 4096
@@ -77,7 +79,7 @@ def test(network, is_control):
     if is_control:
         write_files_until_page_changes(root, primary, offset)
     print(network.read_log("repair", 20) + network.read_log("a"))
-    result = read_file(root + "/old")
+    result = try_read_file(root + "/old")
     if result != content:
         return (
             f"the backup was intact, but after `fsck --repair` (exit status {repair.returncode}) "

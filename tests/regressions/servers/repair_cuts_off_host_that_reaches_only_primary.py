@@ -10,7 +10,9 @@ import mmap
 import os
 import threading
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 POOL_SIZE = "64M"
 SERVER_OPTIONS = ("--failover-timeout", "5s")
@@ -58,11 +60,11 @@ def test(network, is_control):
         target=write_periodically, args=(connected_root + "/other", stop_event), daemon=True
     )
     writer.start()
-    is_readable = wait_until(lambda: read_file(partitioned_root + "/file") == content, 20, 0.5)
+    is_readable = wait_until(lambda: try_read_file(partitioned_root + "/file") == content, 20, 0.5)
     stop_event.set()
     writer.join()
     if not is_readable:
-        result = read_file(partitioned_root + "/file")
+        result = try_read_file(partitioned_root + "/file")
         return f"20 s after the repair, the partitioned host's read gives {result!r:.60}"
 
 

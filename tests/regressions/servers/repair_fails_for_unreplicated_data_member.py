@@ -5,8 +5,8 @@
 """
 import subprocess
 
-from layout_harness import run_test
-from replication_harness import write_file
+from harness.files import write_file
+from layout_steps import run_test
 
 
 def test(layout, is_control):

@@ -6,8 +6,8 @@
 import mmap
 import os
 
-from layout_harness import run_test
-from replication_harness import read_file, write_file
+from harness.files import try_read_file, write_file
+from layout_steps import run_test
 
 
 def test(layout, is_control):
@@ -21,7 +21,7 @@ def test(layout, is_control):
             memory[offset] ^= 1
     result = layout.run_command("fsck", "--repair", layout.url)
     print(result.returncode, result.stdout + result.stderr)
-    actual = read_file(layout.mount_pool() + "/file")
+    actual = try_read_file(layout.mount_pool() + "/file")
     if actual != content:
         return f"the file, of which the backup has an intact copy, gives {actual!r:.60}"
 

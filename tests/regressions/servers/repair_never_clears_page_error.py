@@ -10,7 +10,8 @@ import mmap
 import os
 import time
 
-from replication_harness import run_test, write_file
+from harness.files import write_file
+from harness.ring_cluster import run_test
 
 
 def test(ring, is_control):

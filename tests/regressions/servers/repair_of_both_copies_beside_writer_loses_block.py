@@ -12,7 +12,9 @@ import mmap
 import os
 import struct
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 BLOCK_SIZE = 4096
 FILE_SIZE = 256 << 10
@@ -114,7 +116,7 @@ def test(network, is_control):
     network.unmount_pool("host")
     root = network.mount_pool("host", url)
     for name, expected in (*files.items(), ("other", other_content)):
-        if (result := read_file(f"{root}/{name}")) != expected:
+        if (result := try_read_file(f"{root}/{name}")) != expected:
             return (
                 f"each page was intact in one copy, but after `fsck --repair` (exit status "
                 f"{repair.returncode}) the read of `{name}` gives {result!r:.60}"

@@ -7,7 +7,8 @@ import mmap
 import os
 import signal
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 
 def damage_data(path, marker):
@@ -20,14 +21,14 @@ def test(ring, is_control):
     content = os.urandom(8 << 20)
     write_file(ring.mount_pool() + "/file", content)
     primary, backup = ring.get_pool_path(1), ring.get_pool_path(2) + ".1"
-    image = read_file(primary)
+    image = try_read_file(primary)
     candidates = (content[start:start + 512] for start in range(0, len(content), 65536))
     markers = (marker for marker in candidates if marker in image)
     for paths, stops_backup in (([backup], False), ([primary, backup], False), ([primary], True)):
         if stops_backup:
             ring.stop_server(2, signal.SIGTERM)
             # This read waits until member 1 serves without its backup.
-            assert read_file(ring.mount_pool() + "/file") == content
+            assert try_read_file(ring.mount_pool() + "/file") == content
         damage = [] if is_control else [(path, next(markers)) for path in paths]
         for path, marker in damage:
             damage_data(path, marker)
@@ -40,9 +41,11 @@ def test(ring, is_control):
             ring.wait_for_redundancy(60)
         result = ring.run_command("fsck", "--repair", ring.url)
         path = ring.mount_pool() + "/file"
-        if not os.path.exists(path) or read_file(path) != content:
+        if not os.path.exists(path) or try_read_file(path) != content:
             return f"fsck --repair lost a file whose second copy was intact: {result.stdout}"
-        if result.returncode == 1 or any(marker not in read_file(path) for path, marker in damage):
+        if result.returncode == 1 or any(
+            marker not in try_read_file(path) for path, marker in damage
+        ):
             return f"fsck --repair left damage: {result.stdout} {result.stderr}"
         ring.wait_for_redundancy(60)
 

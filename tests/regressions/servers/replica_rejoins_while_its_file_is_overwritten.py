@@ -13,7 +13,8 @@ import secrets
 import threading
 import time
 
-from servers_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
 
 MACHINES = ["a", "b", "c"]
 POOL_SIZE = "512M"
@@ -28,7 +29,7 @@ def restore_file(path, content):
 
 
 def count_failed_reads(path, contents):
-    results = [(read_file(f"{path}/{name}"), content) for name, content in contents.items()]
+    results = [(try_read_file(f"{path}/{name}"), content) for name, content in contents.items()]
     return collections.Counter(
         result.strerror if isinstance(result, OSError) else repr(result[:12])
         for result, content in results
@@ -42,7 +43,7 @@ def test(network, is_control):
     for index in range(100):
         write_file(f"{path}/file{index}", b"version 1")
     network.stop_server("a")
-    old_copy = read_file(network.get_pool_path("a"))
+    old_copy = try_read_file(network.get_pool_path("a"))
     network.start_ring_server("a", MACHINES, size=POOL_SIZE)
     assert network.wait_for_redundancy(url)
     contents = {f"file{index}": b"version 2" for index in range(200)}

@@ -11,8 +11,8 @@ import mmap
 import os
 import signal
 
-from replication_harness import read_partitions, run_test, write_partitions
-from servers_harness import wait_until
+from harness.ring_cluster import read_partitions, run_test, write_partitions
+from harness.waiting import wait_until
 
 
 def test(ring, is_control):

@@ -5,7 +5,8 @@ import json
 import signal
 import time
 
-from replication_harness import find_port_pair, run_test
+from harness.network import find_port_pair
+from harness.ring_cluster import run_test
 
 
 def wait_until(predicate, timeout):

@@ -9,7 +9,8 @@ import glob
 import shutil
 import signal
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 
 def stop_servers(ring):
@@ -29,7 +30,10 @@ def test(ring, is_control):
     stop_servers(ring)
     for path in paths:
         shutil.move(path + ".backup", path)
-    if ring.start_servers() and (content := read_file(ring.mount_pool() + "/file")) != b"content":
+    if (
+        ring.start_servers()
+        and (content := try_read_file(ring.mount_pool() + "/file")) != b"content"
+    ):
         return f"the pool is redundant, and the confirmed file gives {content}"
 
 

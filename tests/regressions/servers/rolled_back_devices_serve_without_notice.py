@@ -10,7 +10,8 @@ import os
 import signal
 import subprocess
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 
 def run_command(*arguments):
@@ -51,7 +52,7 @@ def test(ring, is_control):
     if not is_control:
         os.rename(f"{image_path}.snapshot", image_path)
     with serve_from_image(ring, image_path) as is_redundant:
-        if is_redundant and read_file(ring.mount_pool() + "/file") != b"content":
+        if is_redundant and try_read_file(ring.mount_pool() + "/file") != b"content":
             return "the pool is redundant, and lacks the confirmed file"
 
 

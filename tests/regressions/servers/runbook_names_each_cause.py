@@ -13,8 +13,9 @@ import signal
 import threading
 import time
 
-from replication_harness import run_test, write_file
-from servers_harness import wait_until
+from harness.files import write_file
+from harness.ring_cluster import run_test
+from harness.waiting import wait_until
 
 RUNBOOK = (pathlib.Path(__file__).resolve().parents[3] / "docs/slow-farm.md").read_text()
 STEP_TIMEOUT_SECONDS = 30

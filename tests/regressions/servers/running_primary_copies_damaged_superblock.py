@@ -10,7 +10,8 @@ import os
 import signal
 import time
 
-from replication_harness import read_file, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.ring_cluster import run_test
 
 OFFSET = int(os.environ.get("OFFSET", 40))
 
@@ -27,9 +28,11 @@ def test(ring, is_control):
         time.sleep(0.5)
         ring.start_server(index)
         print(f"redundant after the restart of machine {index}:", ring.wait_for_redundancy(8))
-    intact_count = sum(read_file(path)[OFFSET:OFFSET + 1] == bytes([original]) for path in paths)
+    intact_count = sum(
+        try_read_file(path)[OFFSET:OFFSET + 1] == bytes([original]) for path in paths
+    )
     try:
-        actual = read_file(ring.mount_pool() + "/file")
+        actual = try_read_file(ring.mount_pool() + "/file")
     except RuntimeError as error:
         actual = error
     if actual != content:

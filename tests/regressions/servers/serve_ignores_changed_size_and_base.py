@@ -7,7 +7,7 @@ import glob
 import os
 import subprocess
 
-from servers_harness import run_test
+from harness.network_cluster import run_test
 
 MACHINES = ["a", "b", "c"]
 

@@ -10,7 +10,9 @@ import signal
 import threading
 import time
 
-from servers_harness import read_file, run_checked, run_test, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.processes import run_checked
 
 
 def test(network, is_control):
@@ -26,7 +28,7 @@ def test(network, is_control):
 
     def read_until_failure():
         deadline = time.monotonic() + 10
-        while time.monotonic() < deadline and read_file(path + "/file") == b"content":
+        while time.monotonic() < deadline and try_read_file(path + "/file") == b"content":
             pass
 
     reader = threading.Thread(target=read_until_failure, daemon=True)

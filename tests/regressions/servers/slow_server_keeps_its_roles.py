@@ -12,8 +12,10 @@ import threading
 import time
 import urllib.request
 
-from replication_harness import find_port_pair, read_file, run_test, write_file
-from servers_harness import wait_until
+from harness.files import try_read_file, write_file
+from harness.network import find_port_pair
+from harness.ring_cluster import run_test
+from harness.waiting import wait_until
 
 STOP_SECONDS, RUN_SECONDS = 0.2, 0.1
 EXCLUSION_TIMEOUT_SECONDS = 40
@@ -78,7 +80,7 @@ def test(ring, is_control):
     if not ring.wait_for_redundancy(50):
         return "the server does not return: " + ring.read_log("server1")
     ring.stop_server(1)
-    if any(read_file(name) != content for name, content in contents.items()):
+    if any(try_read_file(name) != content for name, content in contents.items()):
         return "the server has returned without the files"
     return None
 

@@ -12,7 +12,8 @@ import subprocess
 import sys
 import time
 
-from replication_harness import run_test, write_file
+from harness.files import write_file
+from harness.ring_cluster import run_test
 
 DIRTY_FLAG = slice(2048, 2064)
 PREFIX_SIZE = 512 << 10

@@ -8,7 +8,9 @@ import json
 import os
 import time
 
-from servers_harness import run_test, wait_until, write_file
+from harness.files import write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 LEASE_SECONDS, MAX_HOSTS, RUNNING_COUNT = 1, 8, 3
 

@@ -9,7 +9,9 @@ Expected: both files are readable, since the backup has the page of `old`, which
 import mmap
 import os
 
-from servers_harness import read_file, run_test, wait_until, write_file
+from harness.files import try_read_file, write_file
+from harness.network_cluster import run_test
+from harness.waiting import wait_until
 
 POOL_SIZE = "64M"
 # The catch-up after a false timeout would repair the damage by itself.
@@ -66,7 +68,7 @@ def test(network, is_control):
     assert wait_until(restore_service, 90), network.read_log("a")
     root = network.mount_pool("host", url)
     for name, expected in files.items():
-        if (result := read_file(f"{root}/{name}")) != expected:
+        if (result := try_read_file(f"{root}/{name}")) != expected:
             return f"after `promote --force`, the read of `{name}` gives {result!r:.60}"
 
 

@@ -1,1 +1,0 @@
-../core/pause_harness.py

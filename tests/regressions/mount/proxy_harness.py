@@ -1,1 +1,0 @@
-../core/proxy_harness.py

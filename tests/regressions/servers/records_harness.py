@@ -1,1 +1,0 @@
-../operations/records_harness.py
