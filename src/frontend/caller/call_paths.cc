@@ -12,7 +12,7 @@
 #include "common/bits.h"
 #include "common/text.h"
 #include "frontend/caller/caller_inspection.h"
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/path_inspection.h"
 #include "frontend/caller/thread_status.h"
 
 namespace poolfs {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/path_inspection.h"
 #include "fs/mount_support.h"
 
 namespace poolfs::fuse {

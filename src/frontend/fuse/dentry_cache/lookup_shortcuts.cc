@@ -1,6 +1,6 @@
 #include "frontend/fuse/dentry_cache/lookup_shortcuts.h"
 
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/path_inspection.h"
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/protocol/notification.h"
 

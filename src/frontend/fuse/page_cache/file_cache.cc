@@ -5,7 +5,7 @@
 
 #include "common/exponential_backoff.h"
 #include "common/thread/thread_group.h"
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/write_inspection.h"
 #include "fs/mount_support.h"
 
 namespace poolfs::fuse {

@@ -1,6 +1,6 @@
 // A LOOKUP that finds a directory in another parent, to which the kernel must move its entry.
 #include "frontend/caller/call_paths.h"
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/path_inspection.h"
 #include "frontend/caller/thread_status.h"
 #include "frontend/fuse/pool_handler.h"
 

@@ -2,7 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "frontend/caller/call_paths.h"
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/path_inspection.h"
 #include "frontend/fuse/images/image_holds.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/protocol/notification.h"

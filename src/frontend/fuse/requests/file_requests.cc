@@ -2,7 +2,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/path_inspection.h"
 #include "frontend/fuse/images/image_holds.h"
 #include "frontend/fuse/lock/running_programs.h"
 #include "frontend/fuse/pool_handler.h"

@@ -1,6 +1,7 @@
 // Requests on an inode as a whole.
 #include "common/file_mode.h"
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/path_inspection.h"
+#include "frontend/caller/write_inspection.h"
 #include "frontend/fuse/lock/running_programs.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/protocol/notification.h"

@@ -1,7 +1,7 @@
 // LOOKUP, and the choice of the node that stands for a file in the kernel.
 #include <fcntl.h>
 
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/path_inspection.h"
 #include "frontend/fuse/images/image_holds.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/requests/reply_encoding.h"

@@ -1,7 +1,7 @@
 // Recognizes a LOOKUP that finds a rename's source under the name of its target.
 #include <algorithm>
 
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/path_inspection.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/requests/reply_encoding.h"
 #include "fs/mount_support.h"

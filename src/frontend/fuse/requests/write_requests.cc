@@ -2,7 +2,7 @@
 #include <fcntl.h>
 
 #include "common/thread/interruptible_sleep.h"
-#include "frontend/caller/syscall_inspection.h"
+#include "frontend/caller/write_inspection.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/session/async_probe.h"
 
