@@ -4,6 +4,7 @@
 
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/directory/listing_pages.h"
+#include "fs/eviction/inode_lookup.h"
 
 namespace poolfs {
 namespace {
@@ -20,7 +21,6 @@ constexpr size_t kNamesPerLeaf = 12;
 constexpr size_t kMaxNamesPerCandidate = 16;
 // A directory with fewer names for each subdirectory is read early, in order to find those.
 constexpr size_t kMaxNamesPerSubdirectory = 64;
-constexpr size_t kLookupsPerBatch = 64;
 
 // A batch of reads and loads that owns their outputs.
 class ReadBatch {
@@ -76,51 +76,6 @@ Result<std::vector<std::span<const Word>>> load_page_slots(ReconnectingConnectio
   return slots;
 }
 
-struct LocatedInode {
-  InodeRecord record;  // Zeroed if there is none.
-  SlotIndex slot{};
-  uint32_t count_line = 0;  // Of a copy of a distributed directory.
-};
-
-Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
-                                              std::span<const EntryKey> all_keys) {
-  std::vector<LocatedInode> inodes;
-  for (size_t batch_size = kLookupsPerBatch; inodes.size() < all_keys.size();) {
-    auto keys =
-        all_keys.subspan(inodes.size(), std::min(all_keys.size() - inodes.size(), batch_size));
-    const size_t found_count = inodes.size();
-    const auto result = run_transaction(txn, [&]() -> Result<void> {
-      if (txn.get_conflict_count() > 0) keys = keys.first(divide_up(keys.size(), 2));
-      if (txn.get_connection().is_remote()) TRY(fetch_entries(txn, keys));
-      inodes.resize(found_count);
-      for (const EntryKey& key : keys) {
-        const TableEntry entry = TRY(find_entry(txn, key));
-        LocatedInode& inode = inodes.emplace_back();
-        if (!entry.is_present) continue;
-        if (const auto decoded = decode_inode(txn.get_layout(), entry.record)) {
-          inode = {decoded->record, entry.slot,
-                   decoded->record.is_distributed()
-                       ? TRY(decode_directory_copy(entry.record)).header.count_line
-                       : 0};
-        }
-      }
-      return {};
-    });
-    if (result) continue;
-    if (!is_corruption(result)) return tl::make_unexpected(result.error());
-    inodes.resize(found_count);
-    if (std::exchange(batch_size, 1) == 1) inodes.emplace_back();
-  }
-  return inodes;
-}
-
-Result<std::vector<LocatedInode>> find_inodes(Transaction& txn,
-                                              std::span<const InodeNumber> numbers) {
-  std::vector<EntryKey> keys;
-  for (const InodeNumber number : numbers) keys.push_back({RecordKind::kInode, number});
-  return find_inodes(txn, keys);
-}
-
 struct DirectoryCopyLines {
   TreeWalker::DirectoryPointer directory;
   uint32_t line = 0;
@@ -155,26 +110,6 @@ Result<std::vector<DirectoryCopyLines>> find_copies(Transaction& txn,
       copies.push_back({owners[index], inodes[index].record.line, inodes[index].count_line});
   }
   return copies;
-}
-
-PartitionIndex get_name_partition(const Layout& layout, const DecodedName& name) {
-  const uint64_t page = name.record.listing_page;
-  // The name may be torn.
-  return layout.get_partition(Heap::kPage, std::min(page, layout.get_unit_count(Heap::kPage) - 1));
-}
-
-// Returns the inode that `name` refers to now.
-Result<LocatedInode> find_current_inode(Transaction& txn, const DecodedName& name) {
-  auto result = run_transaction(txn, [&]() -> Result<LocatedInode> {
-    TableEntry entry = TRY(find_entry(txn, {RecordKind::kName, name.record.parent, name.name,
-                                            get_name_partition(txn.get_layout(), name)}));
-    if (!entry.is_present) return LocatedInode{};
-    const InodeNumber number = TRY(decode_name(entry.record)).record.inode;
-    entry = TRY(find_entry(txn, {RecordKind::kInode, number}));
-    if (!entry.is_present) return LocatedInode{};
-    return LocatedInode{TRY(decode_inode(txn.get_layout(), entry.record)).record, entry.slot};
-  });
-  return is_corruption(result) ? LocatedInode{} : result;
 }
 
 // `count_word` is null for a local directory, whose shards count its subdirectories.
