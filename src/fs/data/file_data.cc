@@ -76,13 +76,14 @@ Result<ExtentVector> stage_blocks(Context& context, const Inode& inode, uint64_t
   // A refill of the reservation takes two round trips, so an append to a large file reserves as
   // many blocks as the file has in the partition.
   if (offset == inode.record.size && offset >= kMinPreallocationSize &&
-      context.worker.connection.is_remote()) {
+      context.volume.get_profile().reserves_for_appends) {
     const bool is_own = partition == inode.get_partition();
     allocator.expect_units(Heap::kData,
                            range.first / (is_own ? 1 : context.layout.get_partition_count()));
   }
   TRY(allocator.require(Heap::kData, range.end - range.first, priority));
-  if (context.volume.is_remote()) allocator.select_best_fit(Heap::kData, range.end - range.first);
+  if (context.volume.get_profile().selects_best_fit)
+    allocator.select_best_fit(Heap::kData, range.end - range.first);
 
   ExtentVector extents(context.txn.get_arena());
   for (uint64_t block = range.first; block < range.end;) {
@@ -230,7 +231,7 @@ Result<size_t> read_data(Context& context, const Inode& inode, uint64_t offset,
 
 bool is_content_cacheable(const Context& context, const Inode& inode) {
   return inode.record.is_immutable() && inode.record.size <= ContentCache::kMaxFileSize &&
-         context.volume.is_remote();
+         context.volume.get_profile().caches_content;
 }
 
 Result<size_t> read_cacheable_data(Context& context, const Inode& inode,

@@ -190,7 +190,7 @@ class GroupRemoval {
         directories_[get_key(*candidate)].inode = *inode;
       }
     }
-    if (context_.volume.is_remote()) TRY(prefetch_shards());
+    TRY(prefetch_shards());
     for (const EvictionCandidate* candidate : group) {
       const auto directory = directories_.find(get_key(*candidate));
       if (directory != directories_.end()) TRY(remove_candidate(*candidate, directory->second));
@@ -218,6 +218,7 @@ class GroupRemoval {
 
   // Without this, enter_shard() would take two round trips for each directory.
   Result<void> prefetch_shards() {
+    if (!context_.volume.is_remote()) return {};
     std::vector<Inode> inodes;
     for (const auto& [key, directory] : directories_) inodes.push_back(directory.inode);
     TRY(fetch_shard_tables(context_, inodes));

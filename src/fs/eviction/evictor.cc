@@ -32,7 +32,6 @@ constexpr int64_t kMinClaimDivisor = 32;
 // always claim this fraction, or kMinEvictionsPerSample entries, which take the same time as one.
 constexpr int64_t kMaxClaimDivisor = 16;
 constexpr uint32_t kMaxReportConflicts = 4;
-constexpr size_t kRemoteThreadCount = 8;
 // The write throttle keeps the excess below this multiple of the tolerated one. A larger excess has
 // another cause, such as a lowered budget.
 constexpr int64_t kMaxThrottledExcessRatio = 3;
@@ -324,7 +323,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
         host_count_ > 1 && 2 * report.backlog.block_count < report.claim.block_count &&
         report.excess.block_count <= kMaxThrottledExcessRatio * tolerated_excess.block_count;
     const size_t thread_count =
-        is_scheduled && volume_.is_remote() && !is_foreign_claim ? kRemoteThreadCount : 1;
+        is_scheduled && !is_foreign_claim ? volume_.get_profile().eviction_thread_count : 1;
     const TreeUsage evicted = TRY(evict_claim(stop_token, tree, limit, report, thread_count));
     if (!retry_time) retry_time = later_time;
     if (evicted.file_count == 0) failed_eviction_counts_[tree.get_index()] = eviction_count;

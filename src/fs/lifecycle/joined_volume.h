@@ -14,7 +14,7 @@ struct JoinedVolume final : private VolumeServices {
 
   JoinedVolume(std::unique_ptr<PoolContext> pool_context, const FileSystemOptions& options)
       : volume(std::move(pool_context), options, *this),
-        image_file_cache_(volume.is_remote() ? options.image_cache_size : 0) {}
+        image_file_cache_(volume.get_profile().caches_content ? options.image_cache_size : 0) {}
   JoinedVolume(const JoinedVolume&) = delete;
   JoinedVolume& operator=(const JoinedVolume&) = delete;
   ~JoinedVolume() override;

@@ -4,20 +4,19 @@
 #include <numeric>
 
 #include "fs/directory/listing_pages.h"
+#include "fs/state/backend_profile.h"
 
 namespace poolfs {
 namespace {
 
-// A mapped host keeps its buffers within the L2 cache, and a remote host saves round trips.
-constexpr size_t kMappedLeavesPerStep = 64;
-constexpr size_t kRemoteLeavesPerStep = 2048;
+constexpr size_t kMaxPagesPerLoad = 2048;
 
 // Appends loads of the ascending `pages` into `words`, with one load for each run of adjacent ones.
 Result<void> append_page_loads(const Layout& layout, std::span<const uint32_t> pages,
                                std::vector<Word>& words, std::vector<PoolOperation>& batch) {
   words.resize(pages.size() * kWordsPerPage);
   for (size_t first = 0, end = 1; first < pages.size(); first = end++) {
-    while (end < std::min(pages.size(), first + kRemoteLeavesPerStep) &&
+    while (end < std::min(pages.size(), first + kMaxPagesPerLoad) &&
            pages[end] == pages[end - 1] + 1) {
       ++end;
     }
@@ -114,7 +113,7 @@ Result<std::vector<uint32_t>> collect_leaf_pages(ReconnectingConnection& connect
 Result<void> scan_leaf_pages(
     ReconnectingConnection& connection, std::span<const uint32_t> leaves, uint64_t flag,
     const std::function<Result<void>(std::vector<ListedSlot> slots)>& visit_slots) {
-  const size_t step_size = connection.is_remote() ? kRemoteLeavesPerStep : kMappedLeavesPerStep;
+  const size_t step_size = get_backend_profile(connection.is_remote()).leaves_per_listing_step;
   for (size_t first = 0; first < leaves.size(); first += step_size) {
     const auto pages = leaves.subspan(first, std::min(step_size, leaves.size() - first));
     TRY(visit_slots(TRY(load_slots(connection, pages, flag))));

@@ -53,7 +53,7 @@ void File::defer_release(uint64_t current_size) {
   // A deferred release keeps a removed file allocated until the next heartbeat. Above this size,
   // that could cause ENOSPC elsewhere.
   constexpr uint64_t kMaxDeferredSize = uint64_t{1} << 20;
-  state_->is_release_deferred = state_->volume.is_remote() &&
+  state_->is_release_deferred = state_->volume.get_profile().defers_release &&
                                 std::max(state_->attributes.size, current_size) <= kMaxDeferredSize;
 }
 

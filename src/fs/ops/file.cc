@@ -204,7 +204,7 @@ void MountSupport::track_content_version(File& file, std::atomic<uint64_t>& vers
 
 // ReadAhead has no chunk at offset 0 yet, so it only starts those after `prefix`.
 void MountSupport::start_read_ahead(File& file, std::span<std::byte> prefix) {
-  if (file.state_->attributes.is_immutable && file.state_->volume.is_remote())
+  if (file.state_->attributes.is_immutable && file.state_->volume.get_profile().caches_content)
     std::ignore = get_read_ahead(*file.state_).read_prefix(0, prefix, {});
 }
 
@@ -213,7 +213,7 @@ Result<size_t> File::read(const Caller& caller, uint64_t offset, std::span<std::
   // A handle that has set a lock bypasses the caches, because its reads must fail once the lock is
   // broken.
   const bool can_use_copies = state_->attributes.is_immutable && state_->lock_incarnation == 0 &&
-                              state_->volume.is_remote();
+                              state_->volume.get_profile().caches_content;
   if (can_use_copies) {
     ContentCache& cache = state_->volume.get_content_cache();
     if (const auto count = cache.read_content(state_->get_inode_number(), offset, buffer))

@@ -141,6 +141,7 @@ class PathResolver {
 // that it has found to be absent, each with the index of its path.
 Result<std::vector<ScannedAbsence>> fetch_last_names(Context& context,
                                                      std::span<const std::string> paths) {
+  if (!context.volume.is_remote()) return {};
   std::vector<size_t> path_indices;
   std::pmr::vector<EntryKey> keys(context.txn.get_arena());
   for (const std::string& path : paths) {
@@ -200,7 +201,7 @@ Result<ResolvedPaths> FileSystem::resolve_paths(const Caller& caller, const Path
     file = std::make_unique<OpenFile>(*volume_, query.flags & O_NOATIME);
     // A failed attempt may set a hazard slot although the last attempt opens no file. Clearing that
     // slot should not cost a round trip.
-    file->is_release_deferred = volume_->is_remote();
+    file->is_release_deferred = volume_->get_profile().defers_release;
   }
   bool is_open = false;
   ResolvedPaths result = TRY(volume_->run(caller, Access::kRead, [&](Context& context) {
@@ -285,8 +286,7 @@ Result<std::vector<std::optional<uint64_t>>> FileSystem::use_files(
   for (size_t start = 0; start < paths.size();) {
     const auto group = paths.subspan(start, std::min(paths.size() - start, kFilesPerLookup));
     const auto find_unused_inodes = [&](Context& context) -> Result<std::vector<InodeNumber>> {
-      std::vector<ScannedAbsence> absences;
-      if (volume_->is_remote()) absences = TRY(fetch_last_names(context, group));
+      std::vector<ScannedAbsence> absences = TRY(fetch_last_names(context, group));
       auto next_absence = absences.begin();
       sizes.resize(start);
       std::vector<InodeNumber> inodes;

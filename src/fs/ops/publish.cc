@@ -161,7 +161,8 @@ Result<InodeNumber> FileSystem::publish_entry(const Caller& caller, InodeNumber 
   if (content.size() > kMaxWholeFileSize) return make_error(EFBIG);
   volume_->get_evictor().wait_while_throttled(caller.stop_token);
   OverwriteDetector detector;
-  const bool may_skip_commit = condition.allows_missing && volume_->is_remote();
+  const bool may_skip_commit =
+      condition.allows_missing && volume_->get_profile().skips_overwritten_publish;
   const auto publish = [&](Context& context, const PathDirectories& directories, Inode& directory,
                            std::string_view name) {
     prefetch_creation(context, directory.record.number, name);

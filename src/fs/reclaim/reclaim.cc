@@ -12,8 +12,6 @@
 namespace poolfs {
 namespace {
 
-constexpr uint64_t kWordsPerSweepStep = 2048;
-constexpr uint64_t kWordsPerRemoteSweepStep = 512;
 // A transaction takes on no further inode once its frees may need this many reservation slots.
 constexpr size_t kMaxFreedSlots = 128;
 // It also stops once it frees 1 / kMaxFreedDivisor of the data heap. Freed blocks go to the
@@ -145,7 +143,7 @@ Result<void> reclaim_in_partition(Volume& volume, const std::stop_token& stop_to
         return load_protected_inodes(connection, volume.get_hazards(), partitions);
       }));
   const Caller caller{.stop_token = stop_token};
-  size_t group_size = volume.is_remote() ? 24 : 8;
+  size_t group_size = volume.get_profile().reclaim_group_size;
   while (!slots.empty()) {
     const auto group = slots.first(std::min(slots.size(), group_size));
     const auto reclaim_on_worker = [&](const WorkerLease& lease) -> Result<std::vector<Outcome>> {
@@ -309,7 +307,7 @@ Result<void> advance_sweep(Volume& volume, const std::stop_token& stop_token, Or
   TRY(reclaim_scanned_slots(volume, stop_token, candidates, progress));
   TRY(reclaim_slots(volume, stop_token, std::exchange(progress.unfinished_slots, {}), progress));
 
-  const uint64_t word_count = volume.is_remote() ? kWordsPerRemoteSweepStep : kWordsPerSweepStep;
+  const uint64_t word_count = volume.get_profile().words_per_sweep_step;
   const uint64_t step_count = divide_up(volume.get_layout().get_reclaim_word_count(), word_count);
   sweep.step =
       (sweep.step ? *sweep.step + 1 : volume.get_environment().generate_random()) % step_count;

@@ -34,7 +34,7 @@ Volume::Volume(std::unique_ptr<PoolContext> pool_context, const FileSystemOption
 Result<void> Volume::join_pool() {
   ReconnectingConnection connection(membership_.get_pool_context());
   image_ = TRY(ImageReader::open(connection, get_layout().get_image(),
-                                 is_remote() ? options_.image_cache_size : 0));
+                                 get_profile().caches_content ? options_.image_cache_size : 0));
   base_root_ = TRY(image_->read_inode(connection, kRootInode));
   TRY(membership_.get_pool_context().identity->acquire_dirty_flag());
   return membership_.add_incarnation({});

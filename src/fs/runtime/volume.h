@@ -6,6 +6,7 @@
 #include "common/function_ref.h"
 #include "fs/runtime/context.h"
 #include "fs/runtime/membership.h"
+#include "fs/state/backend_profile.h"
 #include "fs/state/content_cache.h"
 #include "fs/state/distributed_directories.h"
 #include "fs/state/held_images.h"
@@ -62,6 +63,7 @@ class Volume {
   const Layout& get_layout() const { return membership_.get_pool_context().layout; }
   Environment& get_environment() const { return membership_.get_pool_context().environment; }
   bool is_remote() const { return membership_.get_pool_context().pool->is_remote(); }
+  const BackendProfile& get_profile() const { return get_backend_profile(is_remote()); }
   // The threads that one call may use for its commits. A host without maintenance threads starts
   // none.
   size_t get_parallel_commit_count() const {

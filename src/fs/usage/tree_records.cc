@@ -37,6 +37,7 @@ Result<bool> store_record(Context& context, std::span<const std::byte> record) {
 }
 
 Result<void> fetch_tree_records(Transaction& txn, std::span<const uint16_t> indices) {
+  if (!txn.get_connection().is_remote()) return {};
   std::vector<EntryKey> keys;
   for (const uint16_t index : indices) {
     keys.insert(keys.end(), {make_key(index), make_key(index, CacheUsageRecord::kName)});
@@ -80,7 +81,7 @@ Result<std::vector<CacheTree>> load_cache_trees(Transaction& txn, TreeIndexCache
     remainder = remainder.subspan(TRY(run_transaction(txn, [&]() -> Result<size_t> {
       const size_t count = txn.get_conflict_count() < 2 ? kTreesPerTransaction : 1;
       const auto group = remainder.first(std::min(remainder.size(), count));
-      if (txn.get_connection().is_remote()) TRY(fetch_tree_records(txn, group));
+      TRY(fetch_tree_records(txn, group));
       trees.resize(loaded_count);
       for (const uint16_t index : group) {
         auto result = load_cache_tree(txn, index);
