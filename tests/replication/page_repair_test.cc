@@ -46,6 +46,24 @@ class DamagedPageTest : public PairFixture {
     first_.server.stop_process(SIGTERM);
   }
 
+  // Promotes `machine`, and restores its earlier file. The pair must then wait for the operator.
+  void check_restore_after_promotion(Machine& machine) {
+    run_shell_checked("cp -a $1 $1.old", {machine.path});
+    start_machine(machine);
+    run_poolfs_checked({"promote", url_, "--force"});
+    REQUIRE(join_pool(url_).write_file("lost", "content"));
+    machine.server.stop_process(SIGTERM);
+    run_shell_checked("cp -a $1.old $1", {machine.path});
+
+    start_machine(first_);
+    start_machine(second_);
+    ASSERT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
+    first_.server.wait_for_message("were restored");
+    EXPECT_EQ(fetch_member(url_).get_copy_count(), 0);
+    run_poolfs_checked({"promote", url_, "--force"});
+    wait_for_redundancy(url_);
+  }
+
   Result<size_t> execute_batch(std::span<PoolOperation> batch) {
     TRY(connection_->reconnect({}));
     return connection_->execute(batch, {});
@@ -152,40 +170,14 @@ TEST_F(DamagedPageTest, RestoredFileWaitsBesideAnOutdatedPartner) {
       set_peer_partition(false);
       start_arbiter();
     }
-    run_shell_checked("cp -a $1 $1.old", {first_.path});
-    start_machine(first_);
-    run_poolfs_checked({"promote", url_, "--force"});
-    REQUIRE(join_pool(url_).write_file("lost", "content"));
-    first_.server.stop_process(SIGTERM);
-    run_shell_checked("cp -a $1.old $1", {first_.path});
-
-    start_machine(first_);
-    start_machine(second_);
-    ASSERT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
-    first_.server.wait_for_message("were restored");
-    EXPECT_EQ(fetch_member(url_).get_copy_count(), 0);
-    run_poolfs_checked({"promote", url_, "--force"});
-    wait_for_redundancy(url_);
+    ASSERT_NO_FATAL_FAILURE(check_restore_after_promotion(first_));
   }
 }
 
 // The sole file lacks the changes that its partner has confirmed after a forced promotion.
 TEST_F(DamagedPageTest, SoleFileWaitsBesideARestoredPartner) {
   stop_servers_around_write();
-  run_shell_checked("cp -a $1 $1.old", {second_.path});
-  start_machine(second_);
-  run_poolfs_checked({"promote", url_, "--force"});
-  REQUIRE(join_pool(url_).write_file("lost", "content"));
-  second_.server.stop_process(SIGTERM);
-  run_shell_checked("cp -a $1.old $1", {second_.path});
-
-  start_machine(first_);
-  start_machine(second_);
-  ASSERT_THAT(run_poolfs({"promote", url_}).standard_error, HasSubstr("files were restored"));
-  first_.server.wait_for_message("were restored");
-  EXPECT_EQ(fetch_member(url_).get_copy_count(), 0);
-  run_poolfs_checked({"promote", url_, "--force"});
-  wait_for_redundancy(url_);
+  ASSERT_NO_FATAL_FAILURE(check_restore_after_promotion(second_));
   EXPECT_EQ(REQUIRE(join_pool(url_).read_file("later")), "content");
 }
 

@@ -100,6 +100,17 @@ class RingTest : public testing::Test {
         .status.value_or(ReplicaStatus());
   }
 
+  void replace_machines_under_load() {
+    Workload workload(get_url());
+    for (Machine* machine : ring_) {
+      machine->destroy_machine();
+      workload.wait_for_progress();
+      start_machine(*machine);
+      wait_for_redundancy(get_url());
+    }
+    expect_files(get_url(), workload.finish_workload());
+  }
+
   bool has_random_placement_ = false;
   std::vector<std::string> further_arguments_;
   HostLog host_log_;
@@ -119,14 +130,7 @@ class RingSizeTest : public RingTest, public testing::WithParamInterface<size_t>
 
 TEST_P(RingSizeTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
   start_ring(GetParam());
-  Workload workload(get_url());
-  for (Machine* machine : ring_) {
-    machine->destroy_machine();
-    workload.wait_for_progress();
-    start_machine(*machine);
-    wait_for_redundancy(get_url());
-  }
-  expect_files(get_url(), workload.finish_workload());
+  replace_machines_under_load();
   for (size_t index = 0; index < get_partition_count(); ++index) {
     EXPECT_TRUE(wait_until([&] { return fetch_first_replica(index).is_serving(); })) << index;
   }
@@ -292,14 +296,7 @@ class PartitionedRingTest : public RingTest {
 TEST_F(PartitionedRingTest, EveryMachineIsDestroyedAndReplacedUnderLoad) {
   start_ring(6);
   EXPECT_EQ(REQUIRE(open_pool(get_url()))->get_member_count(), 12);
-  Workload workload(get_url());
-  for (Machine* machine : ring_) {
-    machine->destroy_machine();
-    workload.wait_for_progress();
-    start_machine(*machine);
-    wait_for_redundancy(get_url());
-  }
-  expect_files(get_url(), workload.finish_workload());
+  replace_machines_under_load();
   EXPECT_THAT(run_poolfs_checked({"fsck", "--repair", get_url()}), HasSubstr(": consistent"));
   EXPECT_THAT(run_poolfs_checked({"promote", get_url()}), HasSubstr("member 11: has a primary"));
 }

@@ -6,40 +6,13 @@ time of its write, and then writes `output`. After the write has returned, `inpu
 time, and be older than `output`. With --control the link has no delay.
 """
 import os
-import socket
 import threading
 import time
 
 from harness.library_cluster import run_test
+from harness.proxy import DelayProxy
 from harness.verdict import SetupError
 from harness.waiting import wait_until
-
-
-class DelayProxy:
-    def __init__(self, server_port):
-        self.delay_seconds, self.server_port = 0, server_port
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.url = f"tcp://127.0.0.1:{self.listener.getsockname()[1]}"
-        threading.Thread(target=self.accept_connections, daemon=True).start()
-
-    def accept_connections(self):
-        while True:
-            sockets = (
-                self.listener.accept()[0],
-                socket.create_connection(("127.0.0.1", self.server_port)),
-            )
-            for pair in (sockets, sockets[::-1]):
-                pair[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=self.forward_bytes, args=pair, daemon=True).start()
-
-    def forward_bytes(self, source, target):
-        try:
-            while data := source.recv(1 << 20):
-                time.sleep(self.delay_seconds)
-                target.sendall(data)
-            target.shutdown(socket.SHUT_WR)
-        except OSError:
-            pass
 
 
 def find_violation(cluster, is_control):

@@ -5,29 +5,13 @@ The file never contains a zero byte. One process copies it with shutil.copyfile(
 sendfile(), and a second one on the same host calls stat(). With --control the copy uses read().
 With --local the appender runs on the reader's host.
 """
-import os
 import shutil
 import sys
 import time
 
 from harness.files import read_file, write_file
 from harness.load_cluster import run_test
-
-
-def append_records(path):
-    while True:
-        descriptor = os.open(path + ".new", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-        os.rename(path + ".new", path)
-        for _ in range(500):
-            os.write(descriptor, b"x" * 100)
-            time.sleep(0.0002)
-        os.close(descriptor)
-
-
-def poll_status(path):
-    while True:
-        os.stat(path)
-        time.sleep(0.0001)
+from harness.workloads import append_records, poll_status
 
 
 def test(cluster, is_control):

@@ -7,7 +7,8 @@ import time
 
 from harness.files import write_file
 from harness.mount_cluster import run_test
-from sendfile_steps import append_locally, poll_status
+from harness.workloads import poll_status
+from sendfile_steps import append_locally
 
 
 def read_cached_bytes(descriptor, offset, size, pipe):

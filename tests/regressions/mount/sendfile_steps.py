@@ -3,16 +3,7 @@ import os
 import time
 
 from harness.files import write_file
-
-
-def append_remotely(path):
-    while True:
-        descriptor = os.open(path + ".new", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-        os.rename(path + ".new", path)
-        for _ in range(500):
-            os.write(descriptor, b"x" * 100)
-            time.sleep(0.0002)
-        os.close(descriptor)
+from harness.workloads import append_records, poll_status
 
 
 def append_locally(path):
@@ -24,17 +15,11 @@ def append_locally(path):
         os.close(descriptor)
 
 
-def poll_status(path):
-    while True:
-        os.stat(path)
-        time.sleep(0.0001)
-
-
 def find_zeros_in_copies(cluster, open_flags, has_local_appender, max_copy_count):
     first, second = cluster.start_hosts(2)
     path = f"{first}/log"
     write_file(path, b"")
-    cluster.start_child(append_remotely, f"{second}/log")
+    cluster.start_child(append_records, f"{second}/log")
     cluster.start_child(poll_status, path)
     if has_local_appender:
         cluster.start_child(append_locally, path)

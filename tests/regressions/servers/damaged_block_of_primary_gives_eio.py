@@ -8,16 +8,11 @@ import os
 from harness.files import try_read_file, write_file
 from harness.network_cluster import run_test
 from harness.records import write_bytes
+from scenario_steps import start_peer_pair
 
 
 def test_read(network, is_control):
-    result = network.run_local_command("mkfs", network.get_pool_path("a"), "--size", "64M")
-    result.check_returncode()
-    network.start_arbiter("c")
-    for node, peer in ("ab", "ba"):
-        network.start_peer_server(node, peer, "c", "--failover-timeout", "30s")
-    url = network.get_ring_url(["a", "b"])
-    assert network.wait_for_redundancy(url, 90), network.read_log("a")
+    url = start_peer_pair(network)
     content = os.urandom(64 << 10)
     write_file(network.mount_pool("host", url) + "/result", content)
     network.unmount_pool("host")

@@ -5,72 +5,30 @@ one at a time, before the old one is stopped.
 Expected: soon after the restart, only machines of the new list have a role.
 --control omits the restart of the new machine.
 """
-import json
 import signal
 import time
 
-from harness.network import find_port_pair
 from harness.ring_cluster import run_test
-
-
-def wait_until(predicate, timeout):
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline:
-        if predicate():
-            return True
-        time.sleep(0.1)
-    return False
+from harness.waiting import wait_until
+from move_steps import Move
 
 
 def test(ring, is_control):
-    old_port = int(ring.machines[2].split(":")[1])
-    ring.machines[2] = f"127.0.0.1:{find_port_pair()}"
-    ring.url = "tcp://" + "+".join(ring.machines)
-
-    def start_new_server():
-        ring.servers[3] = ring.start_process(
-            "server3",
-            "serve",
-            ring.get_pool_path(3),
-            "--machines",
-            ",".join(ring.machines),
-            "--this-machine",
-            ring.machines[2],
-            "--size",
-            "192M",
-            "--max-hosts",
-            "8",
-            "--threads",
-            "2",
-            *ring.server_options,
-        )
-
-    def is_moved():
-        members = json.loads(ring.run_command("status", ring.url, "--json").stdout or "{}").get(
-            "members", []
-        )
-        ports = [
-            int(replica["address"].split(":")[1])
-            for member in members
-            for replica in member["replicas"]
-            if replica.get("role") in ("primary", "backup")
-        ]
-        return len(ports) == 6 and not {old_port, old_port + 1} & set(ports)
-
-    start_new_server()
-    assert wait_until(lambda: ring.read_log("server2", 1000).count("can be stopped") == 2, 40)
-    assert wait_until(is_moved, 20)
+    move = Move(ring)
+    move.start_new_server()
+    assert wait_until(lambda: move.count_retirements() == 2, 40, interval=0.1)
+    assert move.wait_for_completion(20)
     for index in (0, 1):
         ring.stop_server(index, signal.SIGTERM)
         time.sleep(1)
         ring.start_server(index)
         time.sleep(4)
-        assert wait_until(is_moved, 20)
+        assert move.wait_for_completion(20)
     if not is_control:
         ring.stop_server(3, signal.SIGTERM)
         time.sleep(2)
-        start_new_server()
-    if not wait_until(is_moved, 30):
+        move.start_new_server()
+    if not move.wait_for_completion(30):
         print(ring.run_command("status", ring.url).stdout.split("MEMBER")[-1])
         return "the retired machine has roles again, and the new one stays unassigned"
 

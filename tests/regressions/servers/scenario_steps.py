@@ -51,3 +51,15 @@ def replace_machines_during_pause(network, replacement_count, is_cut_off=False):
     result = try_read_file(path + "/file")
     if result != content:
         return f"the read gives {result!r:.40}: {network.read_log('host', 1).strip()}"
+
+
+def start_peer_pair(network):
+    """Starts the servers `a` and `b` with the arbiter `c`, and returns the URL of their pool."""
+    result = network.run_local_command("mkfs", network.get_pool_path("a"), "--size", "64M")
+    result.check_returncode()
+    network.start_arbiter("c")
+    for node, peer in ("ab", "ba"):
+        network.start_peer_server(node, peer, "c", "--failover-timeout", "30s")
+    url = network.get_ring_url(["a", "b"])
+    assert network.wait_for_redundancy(url, 90), network.read_log("a")
+    return url

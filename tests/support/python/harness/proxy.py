@@ -1,13 +1,14 @@
-"""A TCP proxy on loopback that holds all traffic of one host on request."""
+"""TCP proxies on loopback that hold or delay all traffic of one host."""
 import socket
 import threading
+import time
 
 
-class PausableProxy:
+class Proxy:
+    """A subclass defines hold_message(data), which returns when `data` may be forwarded."""
+
     def __init__(self, server_port):
-        self.is_forwarding, self.server_port = threading.Event(), server_port
-        self.is_forwarding.set()
-        self.pause_marker = None  # The first message that contains these bytes starts the pause.
+        self.server_port = server_port
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"tcp://127.0.0.1:{self.listener.getsockname()[1]}"
         threading.Thread(target=self.accept_connections, daemon=True).start()
@@ -25,11 +26,29 @@ class PausableProxy:
     def forward_bytes(self, source, target):
         try:
             while data := source.recv(1 << 20):
-                if self.pause_marker and self.pause_marker in data:
-                    self.pause_marker = None
-                    self.is_forwarding.clear()
-                self.is_forwarding.wait(20)
+                self.hold_message(data)
                 target.sendall(data)
             target.shutdown(socket.SHUT_WR)
         except OSError:
             pass
+
+
+class PausableProxy(Proxy):
+    def __init__(self, server_port):
+        self.is_forwarding = threading.Event()
+        self.is_forwarding.set()
+        self.pause_marker = None  # The first message that contains these bytes starts the pause.
+        super().__init__(server_port)
+
+    def hold_message(self, data):
+        if self.pause_marker and self.pause_marker in data:
+            self.pause_marker = None
+            self.is_forwarding.clear()
+        self.is_forwarding.wait(20)
+
+
+class DelayProxy(Proxy):
+    delay_seconds = 0
+
+    def hold_message(self, _):
+        time.sleep(self.delay_seconds)
