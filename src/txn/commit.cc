@@ -192,7 +192,11 @@ Result<void> Transaction::commit() {
 }
 
 void Transaction::abandon_commit() {
-  connection_.abandon_commit(get_transaction_worker(get_transaction_id()));
+  // recover_worker() only loads and helps, so it is safe after a recoverer has taken `worker` over.
+  const WorkerIndex worker = get_transaction_worker(get_transaction_id());
+  connection_.abandon_write([worker](ReconnectingConnection& connection) {
+    return recover_worker(connection, worker).map([](uint64_t) {});
+  });
   has_abandoned_commit_ = true;
 }
 

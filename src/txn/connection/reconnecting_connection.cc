@@ -2,7 +2,6 @@
 
 #include "format/superblock.h"
 #include "poolfs/abort_scope.h"
-#include "txn/protocol.h"
 
 namespace poolfs {
 namespace {
@@ -195,13 +194,6 @@ void ReconnectingConnection::abandon_connection(PartitionSet partitions) {
   connected_partitions_ = {};
   abandoned_writes_.add_task([=](ReconnectingConnection& connection) {
     return connection.reconnect(*pool_connection, connection.stop_token_, partitions);
-  });
-}
-
-// recover_worker() only loads and helps, so it is safe after a recoverer has taken `worker` over.
-void ReconnectingConnection::abandon_commit(WorkerIndex worker) {
-  abandoned_writes_.add_task([worker](ReconnectingConnection& connection) {
-    return recover_worker(connection, worker).map([](uint64_t) {});
   });
 }
 

@@ -118,9 +118,10 @@ class ReconnectingConnection final : public PoolReader {
   // after a broken connection.
   Result<void> execute_private_writes(std::span<PoolOperation> batch);
   Result<void> read_bytes(PoolOffset offset, std::span<std::byte> output) override;
-  // Defers the resolution of the latest transaction of `worker`, whose outcome is unknown
-  // (invariant 4).
-  void abandon_commit(WorkerIndex worker);
+  // `resolve` runs before the next batch of any connection of the process (invariant 4).
+  void abandon_write(DeferredTasks<ReconnectingConnection&>::Task resolve) {
+    abandoned_writes_.add_task(std::move(resolve));
+  }
   // Calls Pool::revoke_with_retries(), whose wait ends like that of a batch.
   Result<void> revoke_with_retries(uint64_t incarnation);
 
