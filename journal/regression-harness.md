@@ -35,3 +35,9 @@ starts, logs and removes processes. Each topology is a subclass. Steps of one ar
 
 All 625 scripts ran once, six at a time on a loaded machine, and 622 gave the verdict that their list demands. Three had a set-up error that was the migration's fault, and now pass:
 one reads `--verbose`, which had seemed to serve only the harness, and two share a file of steps that imports no harness, so the program had skipped its renames.
+
+A script that passes may have lost its trigger, so two further comparisons used both harnesses:
+
+- Seven scripts of bugs that have been fixed since 19255a7 ran against that release. Six showed their bug with the same verdict. The seventh needs an option that the release lacks.
+- Six scripts of open races had missed their race. Three missed it with the old harness too, and one showed it with both. `fallocate_beside_competitor_sets_size` showed it in 1 of 6 runs, against 2 of 5
+  with the old harness, and `asynchronous_write_beside_inode_lock_is_appended` in 0 of 6, against 1 of 5. These counts are too small to show a difference.
