@@ -80,7 +80,7 @@ class Benchmark:
         with tempfile.TemporaryDirectory(dir=parent) as directory, contextlib.ExitStack() as stack:
             path = f"{directory}/pool"
             run_command(*prefix, self.poolfs, "mkfs", path, f"--size={size}", "--max-hosts=16",
-                        f"--max-entries={size // OBJECT_SIZE}")
+                        f"--max-entries={size * 22 // 10 // OBJECT_SIZE}")
             pid = stack.enter_context(start_daemon(
                 port, *prefix, self.poolfs, "serve", path, f"--listen=127.0.0.1:{port}"))
             run_command(self.poolfs, "cache", "create", "--pool", url, "/cache")

@@ -86,7 +86,32 @@ writes can differ, and hosts verify file data with checksums of their own. A rep
 - **The first simulation missed 4 of 16 seeded defects.** An acknowledgement before the backup's flush loses nothing while the primary's disk survives, so a scenario now destroys that disk in the same power loss.
   The bug above reappeared too rarely, so starts are now also interrupted at each synchronization. The fourth, a missing flush of the header, was dropped: the next group's flush covers
   the header, and that group would have to exceed the reserved space to overwrite the old tail.
+- With other seeds, the replicas' simulation missed two further defects of the checkpoint and the recovery. A model test of one log now stops it 6,000 times, and catches all eight of that kind.
+- **The test's drive deadlocked when its namespace was killed.** As the last process of the mount namespace, it unmounted ext4 during its exit, and waited for its own answer. It now leaves that namespace.
 - **A backup with a stalled drive won the ticket,** in one run of two. Its primary closed the log after 2 s without an acknowledgement, just before the backup's own timeout of the same length.
   Both claimed, and the winner then waited for the flush of its record for as long as the drive was stalled. A replica now gives up after 1.6 s, and sends no claim after 200 ms without progress.
 - The local test needed to drop direct writes too, so it works below the file system: ext4 on a loop device over a FUSE file that keeps an undo list since the last flush request.
 - A test of misses beside a stalled *drive* hung. `open` stores a hazard slot, and so waited for the log. It now stalls only reads.
+
+## Results
+
+| Layout | Power losses | Dropped sectors | Confirmed changes | Lost |
+|---|--:|--:|--:|--:|
+| One server | 100 | 72,516 | 7,522 | 0 |
+| Pair | 100 | 99,484 | 8,165 | 0 |
+| Ring of three, with three partitions | 100 | 55,350 | 9,767 | 0 |
+
+`fsck --data` passed after each recovery that was not itself interrupted. A build without the flush of a group did not finish five power losses within 30 s in any layout: the single server and the pair refused their logs.
+No power loss has run on separate machines.
+
+`bench/durable_pool.py` ran once for each case, for 2 to 3 s, on a virtual machine with a load average of 50 to 85. These figures only show the order of magnitude. No run had a memory limit.
+
+| | In memory | Durable | nginx, which does not flush |
+|---|--:|--:|--:|
+| One client: publish p50, where fio's synchronized write of 104 KiB took 169 µs | 258 µs | 926 µs | |
+| One client: miss p50 and p99 | 95, 274 µs | 120, 287 µs | |
+| Four clients and 2 GiB: operations/s | 10,900 | 5,000 | 42,300 |
+| Anonymous memory and page tables, for a file of 2,816 MiB with a log of 88 MiB | | 94 MiB | |
+
+So durability added about four flush times to a publish, where the goal is two. No profile was taken. The suspects are the load of pages that the write replaces, one copy-on-write fault
+for each page, two further copies of the data, and three wake-ups. Receiving whole pages into the group, and serving them from there until the checkpoint, would remove the first three.

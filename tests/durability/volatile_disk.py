@@ -22,6 +22,7 @@ MAX_WRITE_SIZE = 1 << 20
 IN_HEADER = struct.Struct("<IIQ24x")
 (FORGET, GETATTR, OPEN, READ, WRITE, STATFS, RELEASE, FSYNC, FLUSH, INIT, INTERRUPT) = (
     2, 3, 14, 15, 16, 17, 18, 20, 25, 26, 36)
+CLONE_NEWNS, MNT_DETACH = 0x20000, 2
 INIT_FLAGS = 1 << 5 | 1 << 15 | 1 << 22  # FUSE_BIG_WRITES, FUSE_ASYNC_DIO and FUSE_MAX_PAGES.
 
 
@@ -46,6 +47,11 @@ class Drive:
         self.held_reads = None
 
     def serve_requests(self):
+        # The last process of a mount namespace unmounts ext4 before its descriptors are closed. If
+        # that were this process, it would wait for itself.
+        library = ctypes.CDLL(None, use_errno=True)
+        if library.unshare(CLONE_NEWNS) or library.umount2(b"/dev/shm", MNT_DETACH):
+            raise OSError(ctypes.get_errno(), "cannot leave the test's mount namespace")
         while True:
             sources = [self.commands] + ([] if self.is_stalled else [self.device])
             if self.commands in select.select(sources, [], [])[0]:
@@ -135,7 +141,7 @@ class Drive:
 
 
 class VolatileDisk:
-    """Create each before the process has threads. The mount namespace removes it."""
+    """Create each before the process has threads. `directory` is below /dev/shm."""
 
     def __init__(self, directory, size, seed):
         self.drive_path, self.directory = directory + ".drive", directory

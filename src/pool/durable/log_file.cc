@@ -71,7 +71,7 @@ Result<void> recover_pool_file(const MappedPool& pool) {
   if (pread(pool.get_file().get(), &flag, sizeof(flag), offset) != sizeof(flag) || !names_log(flag))
     return {};
   TRY(pool.acquire_exclusive_lock());
-  const Result<void> result = replay_log(pool);
+  Result<void> result = replay_log(pool);
   TRY(try_set_file_lock(pool.get_file(), F_RDLCK, LockByte::kMapping));
   const int code = result ? 0 : result.error().code;
   if (code != EUCLEAN && code != ENODATA && code != ENOENT) return result;

@@ -1,0 +1,86 @@
+#include <gtest/gtest.h>
+
+#include "common/bits.h"
+#include "replication_simulation/simulator/durable_storage.h"
+#include "simulation/test_scale.h"
+
+namespace poolfs::replication_simulation {
+namespace {
+
+constexpr uint64_t kSeedCount = 300;
+constexpr int kStopCount = 20;
+constexpr uint64_t kContentOffset = 4096;
+constexpr uint64_t kContentSize = 8 * 4096;
+
+// One log without a replica, whose content after each change is known.
+class LogModel {
+ public:
+  explicit LogModel(uint64_t seed) : network_(seed, {}) { storage_.replace_image(words_); }
+
+  Result<void> run_until_stop() {
+    RedoLog& log = *TRY(storage_.start_log(memory_));
+    if (std::ranges::count(allowed_contents_, copy_content()) == 0)
+      return make_error(EIO, "the recovered content is torn, or lacks a durable change");
+    allowed_contents_ = {copy_content()};
+    std::deque<uint64_t> positions;  // Of the changes after the first allowed content.
+    const Waker waker = [] {};
+    for (uint64_t count = random_.generate_below(60); count != 0; --count) {
+      run_events(random_.choose_value<Duration>({1us, 1ms, 5ms}));
+      for (; !positions.empty() && TRY(log.is_durable(positions.front(), waker));
+           positions.pop_front()) {
+        allowed_contents_.pop_front();
+      }
+      log.remove_waker(waker);
+      change_content(log);
+      allowed_contents_.push_back(copy_content());
+      positions.push_back(log.get_appended_position());
+    }
+    storage_.stop_log();
+    return network_.get_check_result();
+  }
+
+ private:
+  std::vector<std::byte> copy_content() const {
+    const auto bytes = memory_.get_bytes({PoolOffset{kContentOffset}, kContentSize});
+    return {bytes.begin(), bytes.end()};
+  }
+
+  void change_content(RedoLog& log) {
+    std::array<Region, 2> regions;
+    for (Region& region : regions) {
+      region.size = random_.choose_value<uint64_t>({8, 16, 16, 600, 6000});
+      const uint64_t offset = random_.generate_below(kContentSize - region.size);
+      region.offset = PoolOffset{kContentOffset + offset - offset % sizeof(Word)};
+    }
+    const LoggedChange change(&log, regions);
+    for (const Region& region : regions)
+      std::ranges::fill(memory_.get_bytes(region), static_cast<std::byte>(random_.generate()));
+  }
+
+  void run_events(Duration limit) {
+    const auto is_done = std::make_shared<bool>(false);
+    network_.start_timer(node_, is_done, network_.choose_duration(limit), [&] { *is_done = true; });
+    while (!*is_done) network_.run_event();
+  }
+
+  Network network_;
+  Random& random_ = network_.get_random();
+  const Node node_{"server"};
+  std::vector<Word> words_ = std::vector<Word>((kContentOffset + kContentSize) / sizeof(Word) + 1);
+  const PoolMemory memory_{std::as_writable_bytes(std::span(words_)), false};
+  DurableStorage storage_{network_, node_, 0};
+  std::deque<std::vector<std::byte>> allowed_contents_{copy_content()};
+};
+
+TEST(RedoLogTest, RecoveryYieldsAPrefixWithEveryDurableChange) {
+  for (uint64_t seed = 0; seed < kSeedCount; seed += simulation::kSamplingPeriod) {
+    LogModel model(seed);
+    for (int index = 0; index < kStopCount; ++index) {
+      const Result<void> result = model.run_until_stop();
+      ASSERT_TRUE(result) << "seed " << seed << ": " << describe_error(result.error());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace poolfs::replication_simulation
