@@ -1,5 +1,5 @@
 # The library: the layers from common to admin.
-set(library_layers common pool format txn alloc host image overlay fs admin)
+set(library_layers common pool format session txn alloc host image overlay fs admin)
 list(TRANSFORM library_layers APPEND "/*.cc" OUTPUT_VARIABLE library_patterns)
 file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS ${library_patterns})
 # The library does not use HTTP, and depends on neither Boost nor OpenSSL.

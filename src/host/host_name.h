@@ -1,7 +1,7 @@
 // Host names, and the IDs under which inodes store them.
 #pragma once
 
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

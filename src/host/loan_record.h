@@ -2,7 +2,7 @@
 #pragma once
 
 #include "format/words.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "format/level_word.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -3,7 +3,7 @@
 // it, they return that word instead of EIO. So a returned word that is not clean is damaged.
 #pragma once
 
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

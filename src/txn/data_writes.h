@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -10,7 +10,7 @@
 //    first waiter whose timeout ends removes the priority request of a dead or paused host.
 #pragma once
 
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -21,7 +21,7 @@
 
 #include <vector>
 
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -13,8 +13,8 @@
 // 4. A helper can abort such a transaction, so an operation that keeps failing commits in order.
 #pragma once
 
+#include "session/reconnecting_connection.h"
 #include "txn/commit_operations.h"
-#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 

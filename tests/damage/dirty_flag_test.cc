@@ -7,7 +7,7 @@
 #include "pool/mapped/mapped_pool.h"
 #include "poolfs/admin.h"
 #include "served_pool_fixture.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs::test {
 namespace {

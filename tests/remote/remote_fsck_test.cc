@@ -1,6 +1,6 @@
 // fsck through a memory server, which prefetches the trees of many inodes at once.
 #include "remote/file_system_fixture.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs::test {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "format/records.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

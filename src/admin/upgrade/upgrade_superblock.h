@@ -14,7 +14,7 @@
 #pragma once
 
 #include "format/superblock.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

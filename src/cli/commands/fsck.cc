@@ -3,8 +3,8 @@
 #include "cli/report_output.h"
 #include "format/open_pool.h"
 #include "poolfs/admin.h"
+#include "session/reconnecting_connection.h"
 #include "tools/replicas/replica_scrub.h"
-#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/mkfs_options.h"
 #include "common/units.h"
 #include "poolfs/admin.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 namespace {

@@ -11,10 +11,10 @@
 #include "common/units.h"
 #include "pool/pool_url.h"
 #include "server/server_metrics.h"
+#include "session/reconnecting_connection.h"
 #include "tools/replicas/replica_storage.h"
 #include "tools/replicas/ring_formatter.h"
 #include "tools/replicas/ring_machine.h"
-#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 namespace {

@@ -16,8 +16,8 @@
 #include "format/superblock.h"
 #include "metrics/space_resources.h"
 #include "poolfs/admin.h"
+#include "session/reconnecting_connection.h"
 #include "tools/top/traffic_report.h"
-#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs {
 namespace {

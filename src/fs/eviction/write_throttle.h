@@ -9,7 +9,7 @@
 #include <stop_token>
 
 #include "fs/state/tree_counters.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "format/records.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 #include "txn/record_batch.h"
 
 namespace poolfs {

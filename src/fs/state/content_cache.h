@@ -8,7 +8,7 @@
 
 #include "common/bits.h"
 #include "poolfs/types.h"
-#include "txn/read_cache/circular_cache.h"
+#include "session/read_cache/circular_cache.h"
 
 namespace poolfs {
 

@@ -1,7 +1,7 @@
 // Finds the table slots whose reclaim bit is set.
 #pragma once
 
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

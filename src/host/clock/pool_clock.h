@@ -12,7 +12,7 @@
 #include <mutex>
 
 #include "format/clock_words.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -8,7 +8,7 @@
 //    workers into which its predecessor could store, and recovers them like its own (R7, R10).
 #pragma once
 
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "format/traffic_summary.h"
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs::top {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 namespace poolfs {
 

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "format/words.h"
-#include "txn/read_cache/metadata_cache.h"
+#include "session/read_cache/metadata_cache.h"
 
 namespace poolfs {
 

@@ -9,10 +9,10 @@
 #include "remote/file_system_fixture.h"
 #include "remote/raw_socket.h"
 #include "remote/server_fixture.h"
+#include "session/reconnecting_connection.h"
 #include "support/anonymous_pool.h"
 #include "support/commands.h"
 #include "support/paths.h"
-#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs::test {
 namespace {

@@ -2,8 +2,8 @@
 #include "remote/fault_proxy.h"
 #include "remote/file_system_fixture.h"
 #include "remote/member_servers.h"
+#include "session/reconnecting_connection.h"
 #include "support/test_pool.h"
-#include "txn/connection/reconnecting_connection.h"
 
 namespace poolfs::test {
 namespace {

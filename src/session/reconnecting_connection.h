@@ -19,10 +19,10 @@
 #include "common/thread/deferred_tasks.h"
 #include "format/words.h"
 #include "pool/mapped/pool_memory.h"
-#include "txn/connection/pool_identity.h"
-#include "txn/connection/stall_detector.h"
-#include "txn/read_cache/metadata_cache.h"
-#include "txn/retry_reason.h"
+#include "session/pool_identity.h"
+#include "session/read_cache/metadata_cache.h"
+#include "session/retry_reason.h"
+#include "session/stall_detector.h"
 
 namespace poolfs {
 

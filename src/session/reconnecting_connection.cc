@@ -1,4 +1,4 @@
-#include "txn/connection/reconnecting_connection.h"
+#include "session/reconnecting_connection.h"
 
 #include "format/superblock.h"
 #include "poolfs/abort_scope.h"

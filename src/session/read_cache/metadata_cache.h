@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "format/words.h"
-#include "txn/read_cache/circular_cache.h"
-#include "txn/read_cache/word_cache.h"
+#include "session/read_cache/circular_cache.h"
+#include "session/read_cache/word_cache.h"
 
 namespace poolfs {
 

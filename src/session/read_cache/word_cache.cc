@@ -1,4 +1,4 @@
-#include "txn/read_cache/word_cache.h"
+#include "session/read_cache/word_cache.h"
 
 namespace poolfs {
 namespace {

@@ -1,4 +1,4 @@
-#include "txn/read_cache/circular_cache.h"
+#include "session/read_cache/circular_cache.h"
 
 #include <xxhash.h>
 

@@ -1,4 +1,4 @@
-#include "txn/connection/pool_identity.h"
+#include "session/pool_identity.h"
 
 #include <spdlog/spdlog.h>
 
