@@ -29,6 +29,11 @@ to the commits that they name. `git log --follow` finds a moved file.
 | `PositionGuard`, `RetryGuard` | `FilePositionCheck`, `RetryInodeReferences` |
 | direct descriptor, materialize | emulated descriptor, reopen through the mount |
 | serve, decline, guard (a libc call) | emulate, fall back, pass through |
+| loan of blocks, loan of workers | block transfer, worker transfer |
+| claim, in the evictor | eviction reservation |
+| `Snapshot` in `txn/`, `Side` of a rename | `ValidatedReadBatch`, `RenameOperand` |
+| `CacheTree` in `tools/prune/` | `ScannedTree` |
+| `src/txn/connection/` | `src/session/` |
 | `src/fuse/`, `src/http/` | `src/frontend/fuse/`, `src/frontend/http/` |
 | `src/direct/`, `src/preload/` | `src/frontend/run/` |
 | `src/{prune,bench,cluster,fabric,go_cache}/` | `src/tools/` |

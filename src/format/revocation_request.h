@@ -10,7 +10,7 @@ namespace poolfs {
 struct RevocationRequest {
   enum class State : uint8_t { kNone, kPending, kRevoked, kUnknownToken };
   // In the area of host 0, whose owner never writes it.
-  static constexpr uint32_t kOffset = kLoanRecordOffset + sizeof(LoanRecord);
+  static constexpr uint32_t kOffset = kBlockTransferRecordOffset + sizeof(BlockTransferRecord);
 
   uint64_t name_hash = 0;
   // A request can outlive its command, and must not revoke a later token with the same name.

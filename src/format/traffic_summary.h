@@ -56,6 +56,6 @@ struct TrafficSummary {
   std::array<TrafficEntry, kMaxEntryCount> entries;  // The trees, and then the members.
 };
 static_assert(sizeof(TrafficSummary) == 128 && offsetof(TrafficSummary, entries) == 18 &&
-              sizeof(HostInfo) + sizeof(TrafficSummary) == kLoanRecordOffset);
+              sizeof(HostInfo) + sizeof(TrafficSummary) == kBlockTransferRecordOffset);
 
 }  // namespace poolfs

@@ -157,11 +157,11 @@ struct HostInfo {
 static_assert(sizeof(HostInfo) == 320 && offsetof(HostInfo, description) == 80);
 
 // From the start of the HostInfo. A TrafficSummary lies between the two.
-inline constexpr uint32_t kLoanRecordOffset = 448;
+inline constexpr uint32_t kBlockTransferRecordOffset = 448;
 
 // The reservation of `worker` may hold reserved blocks of `inode`: those from
 // `first_block` up to `end_block`, and `spare_count` spare blocks.
-struct LoanRecord {
+struct BlockTransferRecord {
   InodeNumber inode{};
   uint32_t first_block = 0;
   uint32_t end_block = 0;
@@ -169,7 +169,8 @@ struct LoanRecord {
   WorkerIndex worker{};
   uint64_t checksum = 0;
 };
-static_assert(sizeof(LoanRecord) == 32 && kLoanRecordOffset + sizeof(LoanRecord) <= kHostInfoSize);
+static_assert(sizeof(BlockTransferRecord) == 32 &&
+              kBlockTransferRecordOffset + sizeof(BlockTransferRecord) <= kHostInfoSize);
 
 // The words of an inode's line.
 enum InodeWord : uint8_t {

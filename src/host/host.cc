@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "format/clock_words.h"
-#include "host/loan_record.h"
+#include "host/block_transfer_record.h"
 #include "host/pool_features.h"
 #include "host/pool_level.h"
 #include "host/record_wait.h"
@@ -186,15 +186,15 @@ Result<std::unique_ptr<Host>> Host::join(ReconnectingConnection& connection) {
 }
 
 Result<bool> Host::recover(ReconnectingConnection& connection, HostIndex index,
-                           const LoanHandler& complete_loan) {
+                           const BlockTransferHandler& complete_block_transfer) {
   const Word word = TRY(load_word(connection, connection.get_layout().get_host_word(index)));
   if (HostRecord::decode(word.value).state != HostState::kDead) return false;
-  if (!complete_loan && TRY(load_loan_record(connection, index))) return false;
+  if (!complete_block_transfer && TRY(load_block_transfer_record(connection, index))) return false;
   auto claimed_host = claim(connection, index, word, "recovering a dead host");
   if (!claimed_host && claimed_host.error().code == EUCLEAN) return true;
   if (claimed_host && *claimed_host == nullptr) return false;
   Result<void> result = claimed_host.and_then([&](const auto& host) -> Result<void> {
-    if (complete_loan) TRY(complete_loan(*host));
+    if (complete_block_transfer) TRY(complete_block_transfer(*host));
     return host->leave();
   });
   // The fence has hit the temporary incarnation, and its successor continues the recovery. If

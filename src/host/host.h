@@ -14,16 +14,16 @@ namespace poolfs {
 
 class Host {
  public:
-  using LoanHandler = std::function<Result<void>(Host&)>;
+  using BlockTransferHandler = std::function<Result<void>(Host&)>;
 
   // Claims a dead or free record, and skips those whose workers are damaged. If there is none, it
   // fences a remote host whose heartbeat is over a lease old. `connection` belongs to no host.
   static Result<std::unique_ptr<Host>> join(ReconnectingConnection& connection);
   // Frees what the host holds if it is dead. Returns false if it is not, or if another host was
-  // first. Without `complete_loan`, a host that has a LoanRecord stays dead, for a mount to
-  // recover.
+  // first. Without `complete_block_transfer`, a host that has a BlockTransferRecord stays dead, for
+  // a mount to recover.
   static Result<bool> recover(ReconnectingConnection& connection, HostIndex index,
-                              const LoanHandler& complete_loan = {});
+                              const BlockTransferHandler& complete_block_transfer = {});
 
   Host(const ReconnectingConnection& connection, HostIndex index, uint64_t incarnation,
        std::unique_ptr<LivenessLock> liveness_lock);

@@ -26,8 +26,8 @@ constexpr nanoseconds kMaxWatcherAge = std::chrono::seconds(5);
 constexpr uint32_t kInitialFollowingCount = 16;
 
 Result<void> recover_host(ReconnectingConnection& connection, HostIndex index,
-                          const Host::LoanHandler& complete_loan) {
-  if (TRY(Host::recover(connection, index, complete_loan))) {
+                          const Host::BlockTransferHandler& complete_block_transfer) {
+  if (TRY(Host::recover(connection, index, complete_block_transfer))) {
     connection.add_count(Counter::kRecoveredHosts);
     spdlog::info("recovered the space of dead host {}", static_cast<uint32_t>(index));
   }
@@ -36,9 +36,10 @@ Result<void> recover_host(ReconnectingConnection& connection, HostIndex index,
 
 }  // namespace
 
-Monitor::Monitor(const PoolContext& pool_context, PoolClock& clock, Host::LoanHandler complete_loan)
+Monitor::Monitor(const PoolContext& pool_context, PoolClock& clock,
+                 Host::BlockTransferHandler complete_block_transfer)
     : clock_(clock),
-      complete_loan_(std::move(complete_loan)),
+      complete_block_transfer_(std::move(complete_block_transfer)),
       environment_(pool_context.environment),
       lease_(get_lease(pool_context.layout)),
       previous_poll_time_(environment_.get_monotonic_time()),
@@ -217,7 +218,7 @@ Result<void> Monitor::handle_missed_heartbeat(ReconnectingConnection& connection
   if (!record.is_joined() || is_revocable ||
       environment_.probe_liveness(record.incarnation) == Liveness::kGone) {
     if (TRY(declare_dead(connection, index, record.incarnation, /*can_wait=*/false)))
-      TRY(recover_host(connection, index, complete_loan_));
+      TRY(recover_host(connection, index, complete_block_transfer_));
   } else if (record.state == HostState::kLive && heartbeat_age >= lease_ &&
              TRY(change_host_state(connection, index, word, HostState::kExpired))) {
     observations_[static_cast<uint32_t>(index)].record.state = HostState::kExpired;

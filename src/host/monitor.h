@@ -14,7 +14,8 @@ namespace poolfs {
 // clocks, and publishes the result. All hosts together load the table 4.5 times in an interval.
 class Monitor {
  public:
-  Monitor(const PoolContext& pool_context, PoolClock& clock, Host::LoanHandler complete_loan);
+  Monitor(const PoolContext& pool_context, PoolClock& clock,
+          Host::BlockTransferHandler complete_block_transfer);
 
   static std::chrono::nanoseconds get_watch_interval(const Layout& layout, bool is_remote);
 
@@ -48,7 +49,7 @@ class Monitor {
                                        const Word& word, std::chrono::nanoseconds heartbeat_age);
 
   PoolClock& clock_;
-  const Host::LoanHandler complete_loan_;
+  const Host::BlockTransferHandler complete_block_transfer_;
   Environment& environment_;
   std::chrono::nanoseconds lease_;
   std::chrono::nanoseconds previous_poll_time_;

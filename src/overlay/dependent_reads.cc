@@ -6,7 +6,7 @@
 namespace poolfs {
 namespace {
 
-using Source = Snapshot::Source;
+using Source = ValidatedReadBatch::Source;
 
 // The bytes to read from each of a file's first extents.
 constexpr std::array<size_t, 4> kExtentPrefixSizes = {128 << 10, 64 << 10, 32 << 10, 16 << 10};
@@ -19,11 +19,11 @@ constexpr Dependency select_index(size_t position, uint8_t bit_count, uint16_t s
 }
 
 // Loads the line or page whose index is at byte `position` of `record`.
-void add_unit_words(Snapshot& snapshot, Source record, size_t position, Heap heap,
+void add_unit_words(ValidatedReadBatch& validated_batch, Source record, size_t position, Heap heap,
                     PartitionIndex partition) {
   Dependency unit = select_index(position, 32, kUnitSizes[heap]);
-  const PoolOffset base = snapshot.restrict_to_units(unit, heap, partition);
-  snapshot.add_dependent_words(record, unit, base, kUnitSizes[heap] / kWordSize);
+  const PoolOffset base = validated_batch.restrict_to_units(unit, heap, partition);
+  validated_batch.add_dependent_words(record, unit, base, kUnitSizes[heap] / kWordSize);
 }
 
 // Takes the index from the inode slot hint of a name record, divided by `divisor`.
@@ -37,10 +37,10 @@ Dependency select_inode_slot(const Layout& layout, PartitionIndex partition, uin
 }
 
 // Loads the first slot of either bucket that has the fingerprint of `hash`.
-Source add_matching_slot(Snapshot& snapshot, std::span<const PoolOperation, 2> bucket_loads,
-                         const KeyHash& hash) {
-  const std::array buckets = {snapshot.add_scan(bucket_loads[0]),
-                              snapshot.add_scan(bucket_loads[1])};
+Source add_matching_slot(ValidatedReadBatch& validated_batch,
+                         std::span<const PoolOperation, 2> bucket_loads, const KeyHash& hash) {
+  const std::array buckets = {validated_batch.add_scan(bucket_loads[0]),
+                              validated_batch.add_scan(bucket_loads[1])};
   Source slot;
   for (uint32_t position = 0; position < buckets.size(); ++position) {
     const Dependency match{
@@ -49,15 +49,16 @@ Source add_matching_slot(Snapshot& snapshot, std::span<const PoolOperation, 2> b
         .first_candidate = 1,
         .candidate_count = kSlotsPerBucket,
         .condition = {RecordReference::kBitCount, 64 - RecordReference::kBitCount}};
-    slot = snapshot.add_dependent_words(buckets[position], match, bucket_loads[position].offset, 1);
+    slot = validated_batch.add_dependent_words(buckets[position], match,
+                                               bucket_loads[position].offset, 1);
   }
   return {slot.index, 1};
 }
 
 // Reads the start of each of the first extents in the inode record, and its checksums. If those are
 // index entries, their block count is 0, so the server skips the reads.
-void add_content(Snapshot& snapshot, const Layout& layout, PartitionIndex partition,
-                 Source inode_slot, Source inode_record) {
+void add_content(ValidatedReadBatch& validated_batch, const Layout& layout,
+                 PartitionIndex partition, Source inode_slot, Source inode_record) {
   const uint64_t first_unit = layout.get_first_unit(Heap::kData, partition);
   const PoolOffset first_block = layout.get_unit(Heap::kData, first_unit);
   for (size_t index = 0; index < kExtentPrefixSizes.size(); ++index) {
@@ -72,8 +73,8 @@ void add_content(Snapshot& snapshot, const Layout& layout, PartitionIndex partit
       extent.count_scale = size_per_block;
       extent.first_index = to_integer(first_block) / kBlockSize;
       extent.index_count = layout.get_partition_capacity(Heap::kData);
-      snapshot.add_dependent_bytes(inode_record, extent, base, max_block_count * size_per_block,
-                                   inode_slot);
+      validated_batch.add_dependent_bytes(inode_record, extent, base,
+                                          max_block_count * size_per_block, inode_slot);
     };
     const size_t size = kExtentPrefixSizes[index];
     add_read(first_block, kBlockSize, size / kBlockSize);
@@ -82,48 +83,51 @@ void add_content(Snapshot& snapshot, const Layout& layout, PartitionIndex partit
   }
 }
 
-void add_removal_words(Snapshot& snapshot, const Layout& layout, PartitionIndex partition,
-                       Source name_record) {
-  add_unit_words(snapshot, name_record, offsetof(NameRecord, listing_page), Heap::kPage, partition);
+void add_removal_words(ValidatedReadBatch& validated_batch, const Layout& layout,
+                       PartitionIndex partition, Source name_record) {
+  add_unit_words(validated_batch, name_record, offsetof(NameRecord, listing_page), Heap::kPage,
+                 partition);
   const Dependency word = select_inode_slot(layout, partition, kSlotsPerReclaimWord);
-  snapshot.add_dependent_words(name_record, word, layout.get_reclaim_word(word.first_index), 1);
+  validated_batch.add_dependent_words(name_record, word, layout.get_reclaim_word(word.first_index),
+                                      1);
 }
 
 // Returns the step that reads the record of a name.
-std::optional<Source> add_lookup(Snapshot& snapshot, const Layout& layout,
+std::optional<Source> add_lookup(ValidatedReadBatch& validated_batch, const Layout& layout,
                                  std::span<const PoolOperation, 2> bucket_loads, RecordKind kind,
                                  const KeyHash& hash, DependentReadScope read_scope) {
-  Source slot = add_matching_slot(snapshot, bucket_loads, hash);
+  Source slot = add_matching_slot(validated_batch, bucket_loads, hash);
   std::optional<Source> name_record;
   const PartitionIndex partition = hash.partition;
   if (kind == RecordKind::kName) {
-    name_record = snapshot.add_record(slot, Heap::kRecord, partition, true);
+    name_record = validated_batch.add_record(slot, Heap::kRecord, partition, true);
     if (read_scope >= DependentReadScope::kRemoval)
-      add_removal_words(snapshot, layout, partition, *name_record);
+      add_removal_words(validated_batch, layout, partition, *name_record);
     const Dependency inode_slot = select_inode_slot(layout, partition, 1);
-    slot = snapshot.add_dependent_words(*name_record, inode_slot,
-                                        layout.get_slot(SlotIndex{inode_slot.first_index}), 1);
+    slot = validated_batch.add_dependent_words(
+        *name_record, inode_slot, layout.get_slot(SlotIndex{inode_slot.first_index}), 1);
   }
-  snapshot.add_record(slot, Heap::kData, partition);
-  const Source record{snapshot.add_record(slot, Heap::kRecord, partition).index, 1};
+  validated_batch.add_record(slot, Heap::kData, partition);
+  const Source record{validated_batch.add_record(slot, Heap::kRecord, partition).index, 1};
   if (kind == RecordKind::kName || kind == RecordKind::kInode) {
-    add_unit_words(snapshot, record, offsetof(InodeRecord, line), Heap::kLine, partition);
+    add_unit_words(validated_batch, record, offsetof(InodeRecord, line), Heap::kLine, partition);
     if (read_scope == DependentReadScope::kContent)
-      add_content(snapshot, layout, partition, slot, record);
+      add_content(validated_batch, layout, partition, slot, record);
   }
   return name_record;
 }
 
-void add_inode_slot_hint(Transaction& txn, const Snapshot& snapshot,
+void add_inode_slot_hint(Transaction& txn, const ValidatedReadBatch& validated_batch,
                          std::optional<Source> name_record) {
   const Layout& layout = txn.get_layout();
-  const auto unit = name_record ? snapshot.get_output(*name_record) : std::span<const std::byte>();
+  const auto unit =
+      name_record ? validated_batch.get_output(*name_record) : std::span<const std::byte>();
   if (unit.empty()) return;
   const uint32_t inode_slot = view_as_array<uint32_t>(unit.subspan(kInodeSlotHintOffset)).front();
   if (inode_slot % kWordsPerBucket == 0 || inode_slot >= layout.get_table_word_count()) return;
   const EntryKey inode_key{RecordKind::kInode, view_as_array<NameRecord>(unit).front().inode};
   const KeyHash inode_hash = KeyHash::compute(layout, inode_key);
-  const auto* loaded = snapshot.find_word(layout.get_slot(SlotIndex{inode_slot}));
+  const auto* loaded = validated_batch.find_word(layout.get_slot(SlotIndex{inode_slot}));
   if (loaded != nullptr &&
       get_slot_tag(loaded->word.value) / kProbePositionCount == inode_hash.fingerprint) {
     txn.get_connection().get_pool_context().slot_hints.insert(inode_hash.hint_hash,
@@ -154,15 +158,15 @@ Result<void> scan_with_dependent_reads(Transaction& txn,
                                        std::span<const PoolOperation, 2> bucket_loads,
                                        RecordKind kind, const KeyHash& hash,
                                        DependentReadScope read_scope) {
-  // Add the home bucket's version to the snapshot. For an inode it is the overwrite guard, and for
-  // a name OverwriteDetector compares it.
+  // Add the home bucket's version to the validated batch. For an inode it is the overwrite guard,
+  // and for a name OverwriteDetector compares it.
   if (kind == RecordKind::kInode || read_scope >= DependentReadScope::kRemoval)
     txn.refresh(bucket_loads[0].offset);
-  Snapshot& snapshot = txn.begin_snapshot();
+  ValidatedReadBatch& validated_batch = txn.begin_validated_batch();
   const auto name_record =
-      add_lookup(snapshot, txn.get_layout(), bucket_loads, kind, hash, read_scope);
-  TRY(txn.fetch_snapshot());
-  add_inode_slot_hint(txn, snapshot, name_record);
+      add_lookup(validated_batch, txn.get_layout(), bucket_loads, kind, hash, read_scope);
+  TRY(txn.fetch_validated_batch());
+  add_inode_slot_hint(txn, validated_batch, name_record);
   return {};
 }
 
@@ -175,21 +179,21 @@ Result<void> fetch_entries(Transaction& txn, std::span<const EntryKey> keys,
     std::optional<Source> name_record;
   };
   std::pmr::vector<Lookup> lookups(keys.size(), txn.get_arena());
-  Snapshot& snapshot = txn.begin_snapshot();
+  ValidatedReadBatch& validated_batch = txn.begin_validated_batch();
   for (size_t index = 0; index < keys.size(); ++index) {
     auto& [hash, buckets, name_record] = lookups[index];
     hash = KeyHash::compute(layout, keys[index]);
     const std::array loads = {
         PoolOperation::make_load(layout.get_bucket(hash.home_bucket), buckets[0]),
         PoolOperation::make_load(layout.get_bucket(hash.second_bucket), buckets[1])};
-    name_record =
-        add_lookup(snapshot, layout, loads, keys[index].kind, hash, DependentReadScope::kMetadata);
+    name_record = add_lookup(validated_batch, layout, loads, keys[index].kind, hash,
+                             DependentReadScope::kMetadata);
   }
-  TRY(txn.fetch_snapshot());
+  TRY(txn.fetch_validated_batch());
   for (const auto& [hash, buckets, name_record] : lookups) {
     for (const uint32_t position : {0, 1})
       add_key_slot_hint(txn, hash, position, buckets[position]);
-    add_inode_slot_hint(txn, snapshot, name_record);
+    add_inode_slot_hint(txn, validated_batch, name_record);
   }
   for (size_t index = 0; absences != nullptr && index < keys.size(); ++index) {
     const auto& [hash, buckets, name_record] = lookups[index];

@@ -1,5 +1,5 @@
 // The dependent reads with which a remote host gets a key's record, and what that leads to, in the
-// batch that scans the key's buckets. They only fill the snapshot and the cached words.
+// batch that scans the key's buckets. They only fill the validated batch and the cached words.
 #pragma once
 
 #include "overlay/key_hash.h"

@@ -28,7 +28,7 @@ void Transaction::begin_attempt() {
   // A host commits too rarely in each partition to learn of priority requests by its commits alone.
   if (worker_ && get_layout().is_partitioned())
     refresh_global_words(PriorityRequest::get_address(get_layout()), PriorityRequest::kWordCount);
-  snapshot_.clear_results();
+  validated_batch_.clear_results();
   staged_copies_.clear();
   staged_hazard_ = {};
   arena_.release();
@@ -41,7 +41,7 @@ Result<Transaction::Access*> Transaction::fetch_access(PoolOffset address) {
 }
 
 Result<Word> Transaction::fetch_remote_word(PoolOffset address) {
-  if (snapshot_.find_word(address) == nullptr) {
+  if (validated_batch_.find_word(address) == nullptr) {
     const bool awaits_refresh =
         std::ranges::any_of(prefetches_, [address](const PoolOperation& load) {
           return load.offset <= address && address < load.offset + load.length;
@@ -53,16 +53,16 @@ Result<Word> Transaction::fetch_remote_word(PoolOffset address) {
       }
       refresh(address);
     }
-    begin_snapshot();
-    TRY(fetch_snapshot());
+    begin_validated_batch();
+    TRY(fetch_validated_batch());
   }
-  const Snapshot::LoadedWord loaded = *snapshot_.find_word(address);
+  const ValidatedReadBatch::LoadedWord loaded = *validated_batch_.find_word(address);
   is_validated_ = is_validated_ && is_current_with_read_set(loaded);
   return resolve(address, loaded.word);
 }
 
 // Requires a validated read set.
-bool Transaction::is_current_with_read_set(const Snapshot::LoadedWord& loaded) const {
+bool Transaction::is_current_with_read_set(const ValidatedReadBatch::LoadedWord& loaded) const {
   if (!is_fetch_unordered_) return loaded.is_stable;
   // Invariant 6.
   const TransactionId writer = poolfs::get_transaction_id(loaded.word);
@@ -72,15 +72,15 @@ bool Transaction::is_current_with_read_set(const Snapshot::LoadedWord& loaded) c
          });
 }
 
-Snapshot& Transaction::begin_snapshot() {
-  snapshot_.clear_steps();
-  for (const PoolOperation& load : prefetches_) snapshot_.add_words(load);
+ValidatedReadBatch& Transaction::begin_validated_batch() {
+  validated_batch_.clear_steps();
+  for (const PoolOperation& load : prefetches_) validated_batch_.add_words(load);
   prefetches_.clear();
-  return snapshot_;
+  return validated_batch_;
 }
 
-Result<void> Transaction::fetch_snapshot() {
-  snapshot_.build_batch(batch_);
+Result<void> Transaction::fetch_validated_batch() {
+  validated_batch_.build_batch(batch_);
   return finish_read_batch(ReadBatch::kSnapshot);
 }
 
@@ -93,7 +93,7 @@ Result<Word> Transaction::resolve(PoolOffset address, const Word& word) {
 Result<uint64_t> Transaction::load_unvalidated(PoolOffset address) {
   // The fetched copy qualifies only if the read set was valid at the end of the same batch.
   // Otherwise it could be older than a word of the read set.
-  if (const auto* loaded = snapshot_.find_word(address);
+  if (const auto* loaded = validated_batch_.find_word(address);
       loaded != nullptr && is_validated_ && !is_fetch_unordered_) {
     has_later_value_ = has_later_value_ || !loaded->is_stable;
     return TRY(resolve(address, loaded->word)).value;
@@ -105,12 +105,12 @@ Result<uint64_t> Transaction::load_unvalidated(PoolOffset address) {
 Result<std::span<const Word>> Transaction::sample(PoolOffset address, uint32_t word_count,
                                                   std::optional<PoolOffset> guard) {
   const std::span<Word> words = allocate_words(word_count);
-  const auto* loaded_guard = guard ? snapshot_.find_word(*guard) : nullptr;
+  const auto* loaded_guard = guard ? validated_batch_.find_word(*guard) : nullptr;
   const bool is_ordered =
       !is_fetch_unordered_ || (loaded_guard != nullptr && loaded_guard->is_stable &&
                                loaded_guard->word == TRY(load_original(*guard)));
   for (uint32_t index = 0; index < word_count && is_validated_; ++index) {
-    const auto* loaded = snapshot_.find_word(get_word_address(address, index));
+    const auto* loaded = validated_batch_.find_word(get_word_address(address, index));
     is_validated_ = loaded != nullptr && loaded->is_stable && is_clean(loaded->word) && is_ordered;
     if (is_validated_) words[index] = loaded->word;
   }
@@ -143,7 +143,7 @@ void Transaction::store_private(PoolOffset address, const Word& original, uint64
 }
 
 Result<void> Transaction::add_to_read_set(PoolOffset address, const Word& word) {
-  const auto* loaded = snapshot_.find_word(address);
+  const auto* loaded = validated_batch_.find_word(address);
   is_validated_ = is_validated_ && loaded != nullptr && loaded->word == word &&
                   is_current_with_read_set(*loaded);
   return add_loaded_word(address, word);
@@ -263,7 +263,7 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
       skips_validation ? get_layout().find_partitions(batch_) : partitions;
   TRY(check_no_stall(used_partitions));
   if (!global_refreshes_.empty()) insert_global_loads(batch_.size(), used_partitions);
-  snapshot_.clear_results();
+  validated_batch_.clear_results();
   if (stores_hazard) stored_hazard_ = {};
   const size_t failed_index = TRY(stores_hazard || writes_data ? connection_.execute_writes(batch_)
                                                                : connection_.execute(batch_));
@@ -271,7 +271,7 @@ Result<void> Transaction::finish_read_batch(ReadBatch kind) {
   if (writes_data) data_writes_.record_sent_writes();
   if (failed_index < assumption_count) data_writes_.forget_sent_writes();  // They were skipped.
   if (kind == ReadBatch::kSnapshot)
-    snapshot_.collect_results(std::span(batch_).subspan(assumption_count), *metadata_cache_);
+    validated_batch_.collect_results(std::span(batch_).subspan(assumption_count), *metadata_cache_);
   update_cache();
   is_fetch_unordered_ = partitions.size() > 1;
   has_later_value_ = has_later_value_ && skips_validation;
@@ -297,7 +297,7 @@ Result<void> Transaction::execute_guarded_reads(PoolOffset guard,
     batch_.clear();
     for (const PoolOperation& read : reads) {
       const std::span output(static_cast<std::byte*>(read.output), read.length);
-      auto prefix = snapshot_.find_bytes(guard, guard_word, read.offset);
+      auto prefix = validated_batch_.find_bytes(guard, guard_word, read.offset);
       prefix = prefix.first(std::min(prefix.size(), output.size()));
       const std::span<std::byte> remainder = copy_bytes(prefix, output);
       if (remainder.empty()) continue;

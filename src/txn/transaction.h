@@ -24,7 +24,7 @@
 #include "txn/data_writes.h"
 #include "txn/priority_request.h"
 #include "txn/protocol.h"
-#include "txn/read_cache/snapshot.h"
+#include "txn/read_cache/validated_read_batch.h"
 
 namespace poolfs {
 
@@ -192,11 +192,11 @@ class Transaction {
 
   // Returns the record that a remote host last saw in `slot`.
   std::optional<CachedCopy> find_cached_record(PoolOffset slot);
-  // For a remote host: the caller adds steps to the snapshot, and fetch_snapshot() runs them in one
-  // batch that also validates the read set. An attempt that then uses only the snapshot's stable
-  // words and bytes needs no further validation.
-  Snapshot& begin_snapshot();
-  Result<void> fetch_snapshot();
+  // For a remote host: the caller adds steps to the validated batch, and fetch_validated_batch()
+  // runs them in one batch that also validates the read set. An attempt that then uses only the
+  // validated batch's stable words and bytes needs no further validation.
+  ValidatedReadBatch& begin_validated_batch();
+  Result<void> fetch_validated_batch();
 
   // Makes the commit write `bytes` to `offset` before its first CAS. `bytes` must outlive the
   // attempt.
@@ -316,7 +316,7 @@ class Transaction {
   Result<Access*> fetch_access(PoolOffset address);
   Result<void> add_loaded_word(PoolOffset address, const Word& word);
   Result<Word> fetch_remote_word(PoolOffset address);
-  bool is_current_with_read_set(const Snapshot::LoadedWord& loaded) const;
+  bool is_current_with_read_set(const ValidatedReadBatch::LoadedWord& loaded) const;
   // Returns a copy that is valid while `guard` holds `guard_word`.
   std::optional<CachedCopy> find_cached_copy(PoolOffset guard, const Word& guard_word,
                                              PoolOffset offset) const;
@@ -398,7 +398,7 @@ class Transaction {
   Hazard stored_hazard_;  // By any attempt of the current run_transaction.
   alignas(Word) std::array<std::byte, 32768> arena_buffer_;
   std::pmr::monotonic_buffer_resource arena_{arena_buffer_.data(), arena_buffer_.size()};
-  Snapshot snapshot_{get_layout(), arena_};
+  ValidatedReadBatch validated_batch_{get_layout(), arena_};
 };
 
 inline bool is_retryable(const Error& error) {

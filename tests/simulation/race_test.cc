@@ -206,8 +206,8 @@ TEST(BucketMissTest, FurtherWordOfTheSameBatchNeedsAValidation) {
   const PoolOffset slot = txn.get_layout().get_slot(SlotIndex{1});
   txn.begin_attempt();
   txn.refresh(slot);
-  txn.begin_snapshot();
-  ASSERT_OK(txn.fetch_snapshot());
+  txn.begin_validated_batch();
+  ASSERT_OK(txn.fetch_validated_batch());
   const Word outdated_version{.value = UINT64_MAX};
   ASSERT_OK(txn.add_bucket_version_to_read_set(txn.get_layout().get_bucket(0), outdated_version));
   ASSERT_OK(txn.validate());

@@ -85,12 +85,12 @@ class ReservedBlocksTest : public testing::TestWithParam<bool> {
   }
 };
 
-TEST_P(ReservedBlocksTest, MonitorCompletesTheLoanOfAKilledWriter) {
+TEST_P(ReservedBlocksTest, MonitorCompletesTheBlockTransferOfAKilledWriter) {
   check_killed_writer(
       [](SharedFile& shared) { shared.cluster.expire_other_hosts(shared.survivor); });
 }
 
-TEST_P(ReservedBlocksTest, JoiningHostCompletesTheLoanOfAKilledWriter) {
+TEST_P(ReservedBlocksTest, JoiningHostCompletesTheBlockTransferOfAKilledWriter) {
   check_killed_writer([](SharedFile& shared) {
     Host& successor = shared.cluster.add_host();
     REQUIRE(shared.cluster.join_host(successor));
@@ -98,7 +98,7 @@ TEST_P(ReservedBlocksTest, JoiningHostCompletesTheLoanOfAKilledWriter) {
   });
 }
 
-TEST_P(ReservedBlocksTest, FenceKeepsTheLoanOfAKilledWriter) {
+TEST_P(ReservedBlocksTest, FenceKeepsTheBlockTransferOfAKilledWriter) {
   check_killed_writer([](SharedFile& shared) {
     shared.cluster.fence_records(nullptr, shared.survivor.process);
     shared.fill_pool();

@@ -1,5 +1,5 @@
 // Which partition gets the blocks of a write. A file's extent nodes and reserved blocks are always
-// in its inode's partition, so R8 and block loans need only that one.
+// in its inode's partition, so R8 and block transfers need only that one.
 #pragma once
 
 #include "fs/data/extent_tree.h"

@@ -309,7 +309,7 @@ void sort_by_location(std::span<EvictionCandidate> candidates) {
 Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop_token,
                                      const WorkerLease& writer, const CacheTreeRecord& tree,
                                      std::span<const EvictionCandidate> candidates,
-                                     AtomicTreeUsage& claim) {
+                                     AtomicTreeUsage& eviction_reservation) {
   std::vector<const EvictionCandidate*> files;
   for (const EvictionCandidate& candidate : candidates) files.push_back(&candidate);
   // Only the second scan decides. The first spares open files a mark, which changes their content
@@ -328,7 +328,7 @@ Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop
   };
   const auto count_result = [&](const GroupResult& result) {
     total.usage = total.usage + result.usage;
-    claim.add_usage(result.tree_change);
+    eviction_reservation.add_usage(result.tree_change);
     std::ranges::copy(result.orphans, std::back_inserter(orphans));
     counts[kCacheEvictions] += result.usage.file_count;
     counts[kCacheEvictedBytes] += result.usage.block_count * kBlockSize;

@@ -17,12 +17,12 @@ struct EvictionResult {
 
 // Removes each of `candidates` that at the commit is open on no host, and is still a cache entry of
 // `tree` with the same last use. Removes none once the budget differs from that in `tree`. Frees
-// the files into the reservation of `writer`. Subtracts the tree's decrease from `claim`, and not
-// from the unreported usage.
+// the files into the reservation of `writer`. Subtracts the tree's decrease from
+// `eviction_reservation`, and not from the unreported usage.
 Result<EvictionResult> evict_entries(Volume& volume, const std::stop_token& stop_token,
                                      const WorkerLease& writer, const CacheTreeRecord& tree,
                                      std::span<const EvictionCandidate> candidates,
-                                     AtomicTreeUsage& claim);
+                                     AtomicTreeUsage& eviction_reservation);
 
 // Puts the candidates of one listing page together, so that they share a transaction.
 void sort_by_location(std::span<EvictionCandidate> candidates);

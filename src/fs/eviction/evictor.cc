@@ -25,12 +25,13 @@ constexpr nanoseconds kRecountTimePerCall = 100ms;
 constexpr nanoseconds kRecountIntervalPerFile = 100us;
 // All hosts together leave about this fraction of a limit unreported, at most.
 constexpr int64_t kUnreportedDivisor = 16;
-// Beyond their own writes, all hosts together can claim at least this fraction of a tree.
-constexpr int64_t kMinClaimDivisor = 32;
-// All claims together are at most this fraction of the limit, or of a larger excess. That bounds
-// what `status` omits, and what a concurrent recount counts twice. Of its own backlog, a host may
-// always claim this fraction, or kMinEvictionsPerSample entries, which take the same time as one.
-constexpr int64_t kMaxClaimDivisor = 16;
+// Beyond their own writes, all hosts together can reserve at least this fraction of a tree.
+constexpr int64_t kMinReservationDivisor = 32;
+// All reservations together are at most this fraction of the limit, or of a larger excess. That
+// bounds what `status` omits, and what a concurrent recount counts twice. Of its own backlog, a
+// host may always reserve this fraction, or kMinEvictionsPerSample entries, which take the same
+// time as one.
+constexpr int64_t kMaxReservationDivisor = 16;
 constexpr uint32_t kMaxReportConflicts = 4;
 // The write throttle keeps the excess below this multiple of the tolerated one. A larger excess has
 // another cause, such as a lowered budget.
@@ -38,20 +39,21 @@ constexpr int64_t kMaxThrottledExcessRatio = 3;
 
 // Returns the part of `excess` that this host evicts next: at most `backlog`, plus 1 / `host_count`
 // of the excess, plus `min_part`.
-TreeUsage compute_claim(const TreeUsage& total, const TreeUsage& excess, const TreeUsage& backlog,
-                        const TreeUsage& limit, int64_t host_count) {
+TreeUsage compute_reservation(const TreeUsage& total, const TreeUsage& excess,
+                              const TreeUsage& backlog, const TreeUsage& limit,
+                              int64_t host_count) {
   const TreeUsage min_part =
-      total.clamp_counts({}, kUnlimitedUsage).divide_counts(kMinClaimDivisor * host_count);
+      total.clamp_counts({}, kUnlimitedUsage).divide_counts(kMinReservationDivisor * host_count);
   const TreeUsage sample_usage{
       total.block_count / std::max<int64_t>(total.file_count, 1) * kMinEvictionsPerSample,
       kMinEvictionsPerSample};
   const TreeUsage own_part =
-      sample_usage.clamp_counts(backlog.divide_counts(kMaxClaimDivisor), backlog);
-  const TreeUsage max_claim = limit.clamp_counts(excess, kUnlimitedUsage)
-                                  .divide_counts(kMaxClaimDivisor * host_count)
-                                  .clamp_counts(own_part, kUnlimitedUsage);
+      sample_usage.clamp_counts(backlog.divide_counts(kMaxReservationDivisor), backlog);
+  const TreeUsage max_reservation = limit.clamp_counts(excess, kUnlimitedUsage)
+                                        .divide_counts(kMaxReservationDivisor * host_count)
+                                        .clamp_counts(own_part, kUnlimitedUsage);
   return excess.clamp_counts({}, backlog + min_part + excess.divide_counts(host_count))
-      .clamp_counts({}, max_claim);
+      .clamp_counts({}, max_reservation);
 }
 
 uint32_t get_usage_line_count(const Layout& layout) {
@@ -121,8 +123,9 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
     Report report;
     report.excess = (total - limit).clamp_counts({}, kUnlimitedUsage);
     report.backlog = (backlog + own_usage).clamp_counts({}, report.excess);
-    report.claim = compute_claim(total, report.excess, report.backlog, limit, host_count_);
-    state.usage = total - report.claim;
+    report.reservation =
+        compute_reservation(total, report.excess, report.backlog, limit, host_count_);
+    state.usage = total - report.reservation;
     report.stored_usage = state.usage;
     for (size_t index = 0; index < counts.size(); ++index) {
       state.counts[index] += counts[index] - reported_counts[index];
@@ -145,26 +148,27 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
       entry.add_usage(own_usage);
       return report;
     }
-    // Other hosts cannot see this claim, so it is limited to usage that they cannot see either.
-    const TreeUsage claim =
-        latest_report.claim.clamp_counts({}, own_usage.clamp_counts({}, kUnlimitedUsage));
-    entry.add_usage(own_usage - claim);
+    // Other hosts cannot see this reservation, so it is limited to usage that they cannot see
+    // either.
+    const TreeUsage reservation =
+        latest_report.reservation.clamp_counts({}, own_usage.clamp_counts({}, kUnlimitedUsage));
+    entry.add_usage(own_usage - reservation);
     volume_.get_tree_counters().mark_changed();
-    return Report{.claim = claim,
+    return Report{.reservation = reservation,
                   .excess = latest_report.excess,
                   .backlog = latest_report.backlog,
                   .recount_time = latest_report.recount_time};
   }
-  backlog = (report->backlog - report->claim).clamp_counts({}, kUnlimitedUsage);
+  backlog = (report->backlog - report->reservation).clamp_counts({}, kUnlimitedUsage);
   reported_counts = counts;
   return report;
 }
 
-void Evictor::release_claim(const CacheTree& tree, const TreeUsage& claim) {
-  if (claim == TreeUsage{}) return;
+void Evictor::release_reservation(const CacheTree& tree, const TreeUsage& reservation) {
+  if (reservation == TreeUsage{}) return;
   TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
   entry.change_time = volume_.get_clock().get_time();
-  entry.add_usage(claim);
+  entry.add_usage(reservation);
 }
 
 void Evictor::distribute_recount_request(std::span<const CacheTree> trees) {
@@ -302,7 +306,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
       recount_index = tree.get_index();
     if (is_scheduled && verifications_.contains(tree.get_index()) && !retry_time)
       retry_time = later_time;
-    if (!report.claim.has_positive_count()) {
+    if (!report.reservation.has_positive_count()) {
       throttle_.remove_tree(tree.get_index());
       continue;
     }
@@ -315,16 +319,16 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     const TreeUsage tolerated_excess = compute_tolerated_excess(limit, capacity);
     if (may_be_evictable) {
       throttle_.set_excess(tree.get_index(),
-                           {report.excess - report.claim, report.backlog - report.claim,
+                           {report.excess - report.reservation, report.backlog - report.reservation,
                             tolerated_excess, host_count_});
     }
     // Parallel evictions delay this host's requests, which another host's flood must not cause.
-    const bool is_foreign_claim =
-        host_count_ > 1 && 2 * report.backlog.block_count < report.claim.block_count &&
+    const bool is_foreign_reservation =
+        host_count_ > 1 && 2 * report.backlog.block_count < report.reservation.block_count &&
         report.excess.block_count <= kMaxThrottledExcessRatio * tolerated_excess.block_count;
     const size_t thread_count =
-        is_scheduled && !is_foreign_claim ? volume_.get_profile().eviction_thread_count : 1;
-    const TreeUsage evicted = TRY(evict_claim(stop_token, tree, limit, report, thread_count));
+        is_scheduled && !is_foreign_reservation ? volume_.get_profile().eviction_thread_count : 1;
+    const TreeUsage evicted = TRY(evict_reservation(stop_token, tree, limit, report, thread_count));
     if (!retry_time) retry_time = later_time;
     if (evicted.file_count == 0) failed_eviction_counts_[tree.get_index()] = eviction_count;
     if (evicted.file_count == 0 && !may_be_evictable) {
@@ -335,7 +339,8 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     }
     should_continue = true;
     // A sample takes many round trips, so a small remainder is left to the next scheduled round.
-    const TreeUsage max_remainder{report.claim.block_count / 4, report.claim.file_count / 4};
+    const TreeUsage max_remainder{report.reservation.block_count / 4,
+                                  report.reservation.file_count / 4};
     if ((report.excess - evicted - max_remainder).has_positive_count()) retry_time = now;
   }
   retry_time_ = retry_time;

@@ -2,18 +2,20 @@
 // journal/automatic-eviction.md.
 //
 // Invariants:
-// 1. A tree's usage is that of its CacheUsageRecord, plus the unreported usage and the claims of
-//    all hosts. A host that dies loses its part, so the host that expires or recovers it requests a
-//    *recount*, which replaces the record's usage by that of a walk.
-// 2. A *claim* is usage that a host takes out of the record just before it evicts that much. So no
-//    two hosts evict for the same excess, and no claim starts from within a protected share. All
-//    claims together are a small part of the tree, and last for one sample.
-// 3. A host that has changed files runs a *round*: it reports its usage, claims a part of the
-//    excess, and evicts it. The unclaimed excess that it has written is its *backlog*. So the work
+// 1. A tree's usage is that of its CacheUsageRecord, plus the unreported usage and the eviction
+//    reservations of all hosts. A host that dies loses its part, so the host that expires or
+//    recovers it requests a *recount*, which replaces the record's usage by that of a walk.
+// 2. An *eviction reservation* is usage that a host takes out of the record just before it evicts
+//    that much. So no two hosts evict for the same excess, and no reservation starts from within a
+//    protected share. All reservations together are a small part of the tree, and last for one
+//    sample.
+// 3. A host that has changed files runs a *round*: it reports its usage, reserves a part of the
+//    excess, and evicts it. The unreserved excess that it has written is its *backlog*. So the work
 //    is divided as the writes are, and an idle host sends nothing.
 // 4. Without a backlog, the interval of the rounds grows with the number of hosts, so the pool sees
 //    a constant rate. A host with a large backlog delays its own writes.
-// 5. A host holds nothing that another could wait for. A paused one only delays its own claim.
+// 5. A host holds nothing that another could wait for. A paused one only delays its own
+//    reservation.
 // 6. A count beside changes leaves an error in the record. So the host that has stored one recounts
 //    once the tree is idle, until a recount changes nothing.
 #pragma once
@@ -56,7 +58,7 @@ class Evictor {
   Result<void> run_rounds(const std::stop_token& stop_token, bool is_scheduled);
   // Delays new data while this host has a large backlog. The caller holds no worker.
   void wait_while_throttled(const std::stop_token& stop_token);
-  // Reports all usage, and claims nothing.
+  // Reports all usage, and reserves nothing.
   Result<void> report_final_usage();
   // Walks the whole tree, and stores its usage.
   Result<void> recount_tree(const std::stop_token& stop_token, uint16_t index);
@@ -83,9 +85,9 @@ class Evictor {
     TreeUsage reported_usage;
   };
   struct Report {
-    TreeUsage claim;
-    TreeUsage excess{};                       // Including `claim`.
-    TreeUsage backlog{};                      // Including `claim`.
+    TreeUsage reservation;
+    TreeUsage excess{};                       // Including `reservation`.
+    TreeUsage backlog{};                      // Including `reservation`.
     std::optional<TreeUsage> stored_usage{};  // Empty if the report has failed.
     Timestamp recount_time = 0;
     bool starts_recount = false;
@@ -98,7 +100,7 @@ class Evictor {
     std::chrono::nanoseconds start_time{};
     bool has_recounted = false;
   };
-  // What a claim has left of the oldest part of a sample.
+  // What a reservation has left of the oldest part of a sample.
   struct KeptCandidates {
     InodeNumber root{};
     std::chrono::nanoseconds sample_time{};
@@ -117,20 +119,20 @@ class Evictor {
     bool is_useful(const EvictionCandidate& candidate) const;
   };
 
-  // Returns what is left of `claim` to the unreported usage.
-  void release_claim(const CacheTree& tree, const TreeUsage& claim);
+  // Returns what is left of `reservation` to the unreported usage.
+  void release_reservation(const CacheTree& tree, const TreeUsage& reservation);
   // Evicts nothing from a tree that is within `protected_size`. Each returns true if it has
   // evicted.
   Result<bool> evict_from_tree(const OperationStep& step, const CacheTree& tree,
                                std::optional<int64_t> protected_size);
   Result<bool> evict_any_entry(const OperationStep& step, const CacheTree& tree);
-  // Claims and returns the prefix of `candidates` that covers the excess over `protected_size`.
-  Result<std::span<const EvictionCandidate>> claim_candidates(
+  // Reserves and returns the prefix of `candidates` that covers the excess over `protected_size`.
+  Result<std::span<const EvictionCandidate>> reserve_candidates(
       const OperationStep& step, const CacheTree& tree,
       std::span<const EvictionCandidate> candidates, int64_t protected_size);
   Result<EvictionResult> evict_candidates(const OperationStep& step, const CacheTree& tree,
                                           std::span<const EvictionCandidate> candidates,
-                                          const TreeUsage& claimed_usage);
+                                          const TreeUsage& reserved_usage);
   void distribute_recount_request(std::span<const CacheTree> trees);
 
   bool is_round_due();
@@ -146,9 +148,10 @@ class Evictor {
                                           std::chrono::nanoseconds max_age);
   Result<Report> report_usage(const std::stop_token& stop_token, const CacheTree& tree,
                               const TreeUsage& limit, RecountStart recount_start);
-  // Evicts from one sample, and returns what it has evicted of `report.claim`.
-  Result<TreeUsage> evict_claim(const std::stop_token& stop_token, const CacheTree& tree,
-                                const TreeUsage& limit, const Report& report, size_t thread_count);
+  // Evicts from one sample, and returns what it has evicted of `report.reservation`.
+  Result<TreeUsage> evict_reservation(const std::stop_token& stop_token, const CacheTree& tree,
+                                      const TreeUsage& limit, const Report& report,
+                                      size_t thread_count);
   // Returns the partition that is too full to wait for the eviction of old entries elsewhere.
   Result<PartitionSet> find_overfull_partition(ReconnectingConnection& connection);
   Result<Recount> start_recount(const std::stop_token& stop_token, uint16_t index);

@@ -72,7 +72,7 @@ Result<TreeUsage> evict_oldest_candidates(
 Result<EvictionResult> evict_in_parallel(Volume& volume, const std::stop_token& stop_token,
                                          const CacheTreeRecord& tree,
                                          std::span<EvictionCandidate> candidates,
-                                         size_t thread_count, AtomicTreeUsage& claim) {
+                                         size_t thread_count, AtomicTreeUsage& reservation) {
   const size_t part_size = std::max(kMinEvictionsPerHazardScan,
                                     volume.get_membership().get_host_count() / kHostsPerEviction);
   const auto parts =
@@ -83,7 +83,7 @@ Result<EvictionResult> evict_in_parallel(Volume& volume, const std::stop_token& 
   TRY(run_parallel_tasks(results.size(), thread_count, [&](size_t index) -> Result<void> {
     results[index] = TRY(
         volume.run_with_worker(WorkerKind::kBackgroundWriter, stop_token, [&](const auto& writer) {
-          return evict_entries(volume, stop_token, writer, tree, parts[index], claim);
+          return evict_entries(volume, stop_token, writer, tree, parts[index], reservation);
         }));
     return {};
   }));
@@ -144,20 +144,20 @@ Result<PartitionSet> Evictor::find_overfull_partition(ReconnectingConnection& co
   return PartitionSet::make(partitions[connection.generate_random() % partitions.size()]);
 }
 
-Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const CacheTree& tree,
-                                       const TreeUsage& limit, const Report& report,
-                                       size_t thread_count) {
-  const TreeUsage usage = (report.stored_usage.value_or(get_known_usage(tree)) + report.claim)
+Result<TreeUsage> Evictor::evict_reservation(const std::stop_token& stop_token,
+                                             const CacheTree& tree, const TreeUsage& limit,
+                                             const Report& report, size_t thread_count) {
+  const TreeUsage usage = (report.stored_usage.value_or(get_known_usage(tree)) + report.reservation)
                               .clamp_counts({1, 1}, kUnlimitedUsage);
   const double files_per_block =
       static_cast<double>(usage.file_count) / static_cast<double>(usage.block_count);
   const auto eviction_count = std::max<size_t>(
-      report.claim.file_count,
-      static_cast<size_t>(files_per_block * static_cast<double>(report.claim.block_count)));
-  AtomicTreeUsage claim;
-  claim.add_usage(report.claim);
+      report.reservation.file_count,
+      static_cast<size_t>(files_per_block * static_cast<double>(report.reservation.block_count)));
+  AtomicTreeUsage reservation;
+  reservation.add_usage(report.reservation);
   const auto evict_part = [&](std::span<EvictionCandidate> part) {
-    return evict_in_parallel(volume_, stop_token, tree.record, part, thread_count, claim);
+    return evict_in_parallel(volume_, stop_token, tree.record, part, thread_count, reservation);
   };
   const auto evict_sample = [&]() -> Result<TreeUsage> {
     const TreeUsage written_usage =
@@ -170,7 +170,7 @@ Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const 
         !partitions.empty())
       kept = {};
     TreeSample sample;
-    if (count_needed_candidates(kept.candidates, report.claim) == kept.candidates.size()) {
+    if (count_needed_candidates(kept.candidates, report.reservation) == kept.candidates.size()) {
       sample = TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const auto& lease) {
         return sampler_.take_sample(
             lease.worker, tree.record,
@@ -180,13 +180,14 @@ Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const 
       kept.root = tree.record.root;
       kept.sample_time = now;
     }
-    const TreeUsage target =
-        sample.is_complete ? (sample.usage - limit).clamp_counts({}, report.claim) : report.claim;
+    const TreeUsage target = sample.is_complete
+                                 ? (sample.usage - limit).clamp_counts({}, report.reservation)
+                                 : report.reservation;
     if (!target.has_positive_count()) {
       TRY(store_counted_usage(stop_token, tree.get_index(), sample.usage, /*recount=*/nullptr,
                               {written_usage, report.stored_usage.value_or(tree.state.usage)}));
       verifications_[tree.get_index()] = {};
-      claim.take_usage();
+      reservation.take_usage();
       return TreeUsage{};
     }
     const size_t eligible_count = count_eligible_candidates(sample) + kept.candidates.size();
@@ -204,44 +205,45 @@ Result<TreeUsage> Evictor::evict_claim(const std::stop_token& stop_token, const 
       kept_candidates_[tree.get_index()] = std::move(kept);
     }
     if (evicted.file_count > 0) volume_.get_tree_counters().mark_changed();
-    if (claim.get_usage() == TreeUsage{}) return evicted;
+    if (reservation.get_usage() == TreeUsage{}) return evicted;
     const auto current =
         TRY(volume_.run({.stop_token = stop_token}, Access::kRead, [&](Context& context) {
           return load_cache_tree(context.txn, tree.get_index());
         }));
-    // A recount has put the claimed files back into the record.
-    if (!current || current->state.recount_time != report.recount_time) claim.take_usage();
+    // A recount has put the reserved files back into the record.
+    if (!current || current->state.recount_time != report.recount_time) reservation.take_usage();
     return evicted;
   };
   const bool has_kept_candidates = !kept_candidates_[tree.get_index()].candidates.empty();
   Result<TreeUsage> evicted = evict_sample();
   // Only a new sample shows that nothing can be evicted.
   if (has_kept_candidates && evicted && evicted->file_count == 0 &&
-      claim.get_usage() == report.claim)
+      reservation.get_usage() == report.reservation)
     evicted = evict_sample();
-  const TreeUsage remainder = claim.get_usage();
-  release_claim(tree, remainder);
+  const TreeUsage remainder = reservation.get_usage();
+  release_reservation(tree, remainder);
   // The next report adds the remainder to the backlog, although other hosts may have written it.
   if (report.stored_usage) {
     backlogs_[tree.get_index()] =
-        (report.backlog - report.claim + remainder).clamp_counts({}, kUnlimitedUsage) - remainder;
+        (report.backlog - report.reservation + remainder).clamp_counts({}, kUnlimitedUsage) -
+        remainder;
   }
   return evicted;
 }
 
 Result<EvictionResult> Evictor::evict_candidates(const OperationStep& step, const CacheTree& tree,
                                                  std::span<const EvictionCandidate> candidates,
-                                                 const TreeUsage& claimed_usage) {
-  AtomicTreeUsage claim;
-  claim.add_usage(claimed_usage);
+                                                 const TreeUsage& reserved_usage) {
+  AtomicTreeUsage reservation;
+  reservation.add_usage(reserved_usage);
   auto result =
-      evict_entries(volume_, step.stop_token, step.writer, tree.record, candidates, claim);
-  release_claim(tree, claim.get_usage());
+      evict_entries(volume_, step.stop_token, step.writer, tree.record, candidates, reservation);
+  release_reservation(tree, reservation.get_usage());
   volume_.get_tree_counters().mark_changed();
   return result;
 }
 
-Result<std::span<const EvictionCandidate>> Evictor::claim_candidates(
+Result<std::span<const EvictionCandidate>> Evictor::reserve_candidates(
     const OperationStep& step, const CacheTree& tree, std::span<const EvictionCandidate> candidates,
     int64_t protected_size) {
   // The unreported usage is stored too. Otherwise the record could fall below `protected_size`, and
@@ -249,7 +251,7 @@ Result<std::span<const EvictionCandidate>> Evictor::claim_candidates(
   TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
   const TreeUsage own_usage = entry.take_usage();
   const Timestamp change_time = entry.change_time;
-  const auto store_claim = [&](Context& context) -> Result<size_t> {
+  const auto store_reservation = [&](Context& context) -> Result<size_t> {
     auto current = TRY(load_cache_tree(context.txn, tree.get_index()));
     if (!current) return 0;
     const TreeUsage usage =
@@ -261,7 +263,8 @@ Result<std::span<const EvictionCandidate>> Evictor::claim_candidates(
     if (count > 0) TRY(store_tree_state(context, *current));
     return count;
   };
-  auto count = volume_.run_reclamation(step.writer, {.stop_token = step.stop_token}, store_claim);
+  auto count =
+      volume_.run_reclamation(step.writer, {.stop_token = step.stop_token}, store_reservation);
   if (count.value_or(0) == 0) {
     entry.add_usage(own_usage);
     volume_.get_tree_counters().mark_changed();
@@ -311,7 +314,7 @@ Result<bool> Evictor::evict_from_tree(const OperationStep& step, const CacheTree
     bool is_protected = false;
     const auto evict_part = [&](Candidates part) -> Result<EvictionResult> {
       if (protected_size) {
-        part = TRY(claim_candidates(step, tree, part, *protected_size));
+        part = TRY(reserve_candidates(step, tree, part, *protected_size));
         is_protected = part.empty();
       }
       EvictionResult result =

@@ -77,7 +77,7 @@ Result<void> count_usage_change(Context& context, Inode& inode) {
       record.get_file_state().is_shared_by_trees != 0) {
     context.effects.usage_changes.request_recount();
   }
-  // During a loan, the file only gets its own blocks back.
+  // During a transfer, the file only gets its own blocks back.
   if (!has_grown || is_base_inode(record.number) || context.get_allocator().keeps_surplus()) {
     return {};
   }

@@ -8,7 +8,7 @@
 #include "fs/eviction/space_search.h"
 #include "fs/inode/directory_copies.h"
 #include "fs/lifecycle/directory_overflow.h"
-#include "fs/preallocation/block_loan.h"
+#include "fs/preallocation/block_transfer.h"
 
 namespace poolfs {
 namespace {
@@ -69,12 +69,12 @@ Result<void> JoinedVolume::overflow_directory(const Caller& caller, InodeNumber 
   return poolfs::overflow_directory(volume, caller.stop_token, directory);
 }
 
-Result<void> JoinedVolume::complete_deferred_loan(const WorkerLease& writer) {
-  return BlockLoan::complete_deferred_loan(volume, writer);
+Result<void> JoinedVolume::complete_deferred_block_transfer(const WorkerLease& writer) {
+  return BlockTransfer::complete_deferred_block_transfer(volume, writer);
 }
 
-Result<void> JoinedVolume::complete_abandoned_loan(Host& host) {
-  return BlockLoan::complete_abandoned_loan(volume, host);
+Result<void> JoinedVolume::complete_abandoned_block_transfer(Host& host) {
+  return BlockTransfer::complete_abandoned_block_transfer(volume, host);
 }
 
 }  // namespace poolfs

@@ -31,8 +31,8 @@ struct JoinedVolume final : private VolumeServices {
   Result<void> attempt_retry_action(Context& context, const RetryAction& action) override;
   Result<void> renew_directory_time(Context& context, const ShardTime& shard_time) override;
   Result<void> overflow_directory(const Caller& caller, InodeNumber directory) override;
-  Result<void> complete_deferred_loan(const WorkerLease& writer) override;
-  Result<void> complete_abandoned_loan(Host& host) override;
+  Result<void> complete_deferred_block_transfer(const WorkerLease& writer) override;
+  Result<void> complete_abandoned_block_transfer(Host& host) override;
   Result<void> read_image_file(Context& context, const ImageRecord& image, uint64_t offset,
                                std::span<std::byte> output) override {
     return image_file_cache_.read_bytes(context, image, offset, output);

@@ -7,7 +7,7 @@
 #include "fs/inode/last_use.h"
 #include "fs/listing/overflow_trees.h"
 #include "fs/listing/snapshot_cache.h"
-#include "fs/preallocation/block_loan.h"
+#include "fs/preallocation/block_transfer.h"
 #include "fs/reclaim/reclaim.h"
 #include "host/clock/clock_synchronizer.h"
 
@@ -75,8 +75,9 @@ std::jthread start_periodic_thread(const char* name,
 
 Maintenance::Maintenance(Volume& volume)
     : volume_(volume),
-      monitor_(membership_.get_pool_context(), volume.get_clock(),
-               std::bind_front(&BlockLoan::complete_abandoned_loan, std::ref(volume))) {}
+      monitor_(
+          membership_.get_pool_context(), volume.get_clock(),
+          std::bind_front(&BlockTransfer::complete_abandoned_block_transfer, std::ref(volume))) {}
 
 void Maintenance::start_threads() {
   const auto get_time_until_tick = [this] {

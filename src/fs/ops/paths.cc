@@ -13,8 +13,8 @@ namespace {
 
 // The read set of a longer path could exceed the limits of a batch.
 constexpr size_t kMaxNamesPerTransaction = 256;
-// The paths that use_files() looks up in one transaction. Snapshot::find_word() is a linear search,
-// so a larger group costs more CPU time than its fewer round trips save.
+// The paths that use_files() looks up in one transaction. ValidatedReadBatch::find_word() is a
+// linear search, so a larger group costs more CPU time than its fewer round trips save.
 constexpr size_t kFilesPerLookup = 128;
 static_assert(2 * kFilesPerLookup < kMaxTransactionWords);
 

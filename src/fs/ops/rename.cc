@@ -17,7 +17,7 @@ namespace poolfs {
 namespace {
 
 // The source or the target of a rename.
-struct Side {
+struct RenameOperand {
   Inode& directory;
   Name name;
   std::optional<Inode> inode{};
@@ -27,24 +27,26 @@ struct Side {
 };
 
 // True if the inode of `side` is the directory of `other`, or one of its ancestors.
-Result<bool> is_ancestor(Context& context, const Side& side, const Side& other) {
-  if (!side.is_directory() || side.name.directory == other.name.directory) return false;
+Result<bool> is_ancestor(Context& context, const RenameOperand& operand,
+                         const RenameOperand& other) {
+  if (!operand.is_directory() || operand.name.directory == other.name.directory) return false;
   const auto ancestors = TRY(load_ancestors(context, other.directory));
-  return std::ranges::find(ancestors, side.name.inode) != ancestors.end();
+  return std::ranges::find(ancestors, operand.name.inode) != ancestors.end();
 }
 
-Result<void> check_may_move(Context& context, const Side& side, const Side& other) {
-  if (!side.inode) return {};
-  if (side.inode->record.has_flag(kPinned)) return make_error(EBUSY);
-  TRY(check_no_mount_mark(context, *side.inode));
-  if (!side.is_directory() || side.name.directory == other.name.directory) return {};
+Result<void> check_may_move(Context& context, const RenameOperand& operand,
+                            const RenameOperand& other) {
+  if (!operand.inode) return {};
+  if (operand.inode->record.has_flag(kPinned)) return make_error(EBUSY);
+  TRY(check_no_mount_mark(context, *operand.inode));
+  if (!operand.is_directory() || operand.name.directory == other.name.directory) return {};
   // Moving a directory to another parent changes its "..", which needs write permission.
-  TRY(check_permission(context.caller, *side.inode, W_OK));
-  return check_cache_tree_boundary(*side.inode, side.directory, other.directory);
+  TRY(check_permission(context.caller, *operand.inode, W_OK));
+  return check_cache_tree_boundary(*operand.inode, operand.directory, other.directory);
 }
 
-Result<void> check_rename(Context& context, const Side& source, const Inode& source_inode,
-                          const Side& target, RenameMode mode) {
+Result<void> check_rename(Context& context, const RenameOperand& source, const Inode& source_inode,
+                          const RenameOperand& target, RenameMode mode) {
   const Caller& caller = context.caller;
   TRY(check_may_remove(caller, source.directory, source_inode));
   TRY(target.inode ? check_may_remove(caller, target.directory, *target.inode)
@@ -60,7 +62,8 @@ Result<void> check_rename(Context& context, const Side& source, const Inode& sou
 }
 
 // Fails if the source is a directory, and the target is another one that it cannot replace.
-Result<void> check_replaced_directory(Context& context, const Side& source, const Side& target) {
+Result<void> check_replaced_directory(Context& context, const RenameOperand& source,
+                                      const RenameOperand& target) {
   if (!source.name.exists() || !target.name.exists() || source.name.inode == target.name.inode ||
       !TRY(load_named_inode(context, source.name)).is_directory()) {
     return {};
@@ -70,8 +73,8 @@ Result<void> check_replaced_directory(Context& context, const Side& source, cons
 }
 
 // Returns true if the record of `inode`, which is no directory, has changed.
-Result<bool> update_moved_file(Context& context, Inode& inode, const Side& origin,
-                               const Side& destination) {
+Result<bool> update_moved_file(Context& context, Inode& inode, const RenameOperand& origin,
+                               const RenameOperand& destination) {
   InodeRecord& record = inode.record;
   const auto old_fields = std::tuple(record.cache_tree, record.flags, record.device);
   if (origin.name.cache_tree != destination.name.cache_tree || record.link_count == 1) {
@@ -83,8 +86,8 @@ Result<bool> update_moved_file(Context& context, Inode& inode, const Side& origi
 }
 
 // Updates `inode` for its new name, that of `destination`.
-Result<void> move_inode(Context& context, Inode& inode, const Side& origin,
-                        const Side& destination) {
+Result<void> move_inode(Context& context, Inode& inode, const RenameOperand& origin,
+                        const RenameOperand& destination) {
   const Inode& parent = destination.directory;
   if (inode.is_directory()) {
     // R2: every move of a directory writes the move word. Otherwise "a into b" and "b into a" could
@@ -105,7 +108,8 @@ Result<void> move_inode(Context& context, Inode& inode, const Side& origin,
   return store_last_use(context, inode);
 }
 
-Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMode mode) {
+Result<void> rename_entry(Context& context, RenameOperand& source, RenameOperand& target,
+                          RenameMode mode) {
   TRY(prefetch_name_change(context, source.name));
   TRY(prefetch_name_change(context, target.name));
   Inode& source_inode = source.inode.emplace(TRY(load_named_inode(context, source.name)));
@@ -144,8 +148,8 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
   if (target.inode && mode == RenameMode::kExchange) {
     // An exchange keeps the replaced file visible, so it changes both bucket versions.
     // OverwriteDetector then orders no publication before it.
-    for (const Side* side : {&source, &target})
-      TRY(invalidate_guard(context.txn, side->name.entry));
+    for (const RenameOperand* operand : {&source, &target})
+      TRY(invalidate_guard(context.txn, operand->name.entry));
     TRY(move_inode(context, *target.inode, target, source));
     TRY(bind_name(context, target_shard, target.name, source_inode));
     return bind_name(context, source_shard, source.name, *target.inode);
@@ -161,13 +165,13 @@ Result<void> rename_entry(Context& context, Side& source, Side& target, RenameMo
 // losing the path guards to them. It then sets kInvalidating (R6), so that whoever next uses the
 // directory or its old parent writes the guards, and adds both to `marked_inodes`. A distributed
 // directory always takes that way.
-Result<void> invalidate_old_path(Context& context, Side& side,
+Result<void> invalidate_old_path(Context& context, RenameOperand& operand,
                                  std::vector<InodeNumber>& marked_inodes) {
   constexpr uint32_t kMaxConflictCount = 2;
-  if (context.txn.get_conflict_count() <= kMaxConflictCount && !side.inode->is_distributed()) {
-    return invalidate_path_guards(context, *side.inode);
+  if (context.txn.get_conflict_count() <= kMaxConflictCount && !operand.inode->is_distributed()) {
+    return invalidate_path_guards(context, *operand.inode);
   }
-  for (Inode* directory : {&*side.inode, &side.directory}) {
+  for (Inode* directory : {&*operand.inode, &operand.directory}) {
     directory->record.set_flag(kInvalidating);
     TRY(store_inode(context, *directory));
     marked_inodes.push_back(directory->record.number);
@@ -203,9 +207,9 @@ Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
     if (target_parent != source_parent || source_directory.is_distributed())
       other_directory = TRY(load_parent(context, target_parent, target_name));
     Inode& target_directory = other_directory ? *other_directory : source_directory;
-    Side source{source_directory, TRY(find_name(context, source_directory, source_name))};
-    Side target{target_directory, TRY(find_name(context, target_directory, target_name,
-                                                DependentReadScope::kInsertion))};
+    RenameOperand source{source_directory, TRY(find_name(context, source_directory, source_name))};
+    RenameOperand target{target_directory, TRY(find_name(context, target_directory, target_name,
+                                                         DependentReadScope::kInsertion))};
     if (condition && !condition(source.name.inode, target.name.inode)) {
       if (mode == RenameMode::kReplace) TRY(check_replaced_directory(context, source, target));
       return make_error(ESTALE);

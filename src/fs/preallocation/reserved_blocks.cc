@@ -8,7 +8,7 @@
 #include "fs/lock/load_open_file.h"
 #include "fs/lock/lock_set.h"
 #include "fs/lock/locks.h"
-#include "fs/preallocation/block_loan.h"
+#include "fs/preallocation/block_transfer.h"
 #include "fs/reclaim/reclaim.h"
 
 namespace poolfs {
@@ -27,8 +27,8 @@ Result<bool> is_mapped_by_other_handle(Context& context, const OpenFile& file) {
       });
 }
 
-Result<SlotLock> acquire_loan_lock(Volume& volume, const std::stop_token& stop_token) {
-  std::atomic<bool>& is_locked = volume.get_loan_lock();
+Result<SlotLock> acquire_block_transfer_lock(Volume& volume, const std::stop_token& stop_token) {
+  std::atomic<bool>& is_locked = volume.get_block_transfer_lock();
   while (is_locked.exchange(true)) {
     if (is_stopped_or_aborted(stop_token)) return translate_error({EINTR, {}}, stop_token);
     volume.get_environment().sleep_for(kLockPollInterval);
@@ -71,14 +71,16 @@ Result<bool> has_borrowed_blocks(Context& context, const Inode& inode, BlockRang
   // The last block of that write would still exist.
   const auto leaf = TRY(load_last_leaf(context, inode));
   if (leaf.empty() || leaf.back().get_end_block() <= range.first) return false;
-  return std::ranges::any_of(TRY(find_loans(context, inode)), [&](const LoanRecord& loan) {
-    return loan.first_block < range.end && range.first < loan.end_block;
-  });
+  return std::ranges::any_of(
+      TRY(find_block_transfers(context, inode)), [&](const BlockTransferRecord& transfer) {
+        return transfer.first_block < range.end && range.first < transfer.end_block;
+      });
 }
 
 // Also if concurrent writes have borrowed them all.
 Result<bool> owns_spare_blocks(Context& context, const Inode& inode) {
-  return TRY(has_spare_blocks(context, inode)) || !TRY(find_loans(context, inode)).empty();
+  return TRY(has_spare_blocks(context, inode)) ||
+         !TRY(find_block_transfers(context, inode)).empty();
 }
 
 // Returns the spare blocks that no write needs.
@@ -237,17 +239,19 @@ Result<BlockReserver::BlockCounts> BlockReserver::fill_holes(BlockRange range) {
     end_block = leaf.empty() ? 0 : leaf.back().get_end_block();
     return step.replaced;
   };
-  bool has_loan = false;
-  const auto reserve_or_find_loan = [&](Context& context) -> Result<Extent> {
+  bool has_block_transfer = false;
+  const auto reserve_or_find_block_transfer = [&](Context& context) -> Result<Extent> {
     Result<Extent> extent = reserve_next_hole(context);
-    has_loan = !extent && extent.error().code == ENOSPC && range.first < kSpareBlocks.first &&
-               TRY(has_borrowed_blocks(context, TRY(load_mutable_file(context, file_)), range));
+    has_block_transfer =
+        !extent && extent.error().code == ENOSPC && range.first < kSpareBlocks.first &&
+        TRY(has_borrowed_blocks(context, TRY(load_mutable_file(context, file_)), range));
     return extent;
   };
-  LoanWaiter waiter(file_, caller_);
+  BlockTransferWaiter waiter(file_, caller_);
   while (range.first < range.end) {
-    Result<Extent> result = file_.volume.run(caller_, Access::kWrite, reserve_or_find_loan);
-    if (!result && has_loan && TRY(waiter.wait_for_retry())) continue;
+    Result<Extent> result =
+        file_.volume.run(caller_, Access::kWrite, reserve_or_find_block_transfer);
+    if (!result && has_block_transfer && TRY(waiter.wait_for_retry())) continue;
     const Extent replaced = TRY(std::move(result));
     const uint64_t previous_version = std::exchange(content_version_, inode.content_version);
     if (previous_version != old_version) {
@@ -284,7 +288,7 @@ Result<std::optional<WriteReservation>> find_write_reservation(Context& context,
   const WriteReservation reservation{
       range, TRY(get_coverage(context, inode, kSpareBlocks)).unwritten_count,
       TRY(get_coverage(context, inode, get_inner_blocks(range))).unwritten_count,
-      !is_complete || !TRY(find_loans(context, inode)).empty()};
+      !is_complete || !TRY(find_block_transfers(context, inode)).empty()};
   if (reservation.spare_count == 0 && !reservation.is_contended) return std::nullopt;
   return reservation;
 }
@@ -297,14 +301,16 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller,
   // file if it grows.
   const uint64_t required_count = kNodeBlockCount + blocks.end - blocks.first + 1;
   const uint64_t min_spare_count = required_count - (inner_blocks.end - inner_blocks.first);
-  const auto borrow_and_write = [&](const WorkerLease& writer, BlockLoan& loan) -> Result<size_t> {
+  const auto borrow_and_write = [&](const WorkerLease& writer,
+                                    BlockTransfer& transfer) -> Result<size_t> {
     // The spare blocks come first, since splitting an unwritten extent can take a new node.
-    uint64_t spare_count = TRY(loan.borrow_blocks(kSpareBlocks, min_spare_count));
+    uint64_t spare_count = TRY(transfer.borrow_blocks(kSpareBlocks, min_spare_count));
     const uint64_t inner_count =
-        spare_count > 0 ? TRY(loan.borrow_blocks(inner_blocks, required_count - min_spare_count))
-                        : 0;
+        spare_count > 0
+            ? TRY(transfer.borrow_blocks(inner_blocks, required_count - min_spare_count))
+            : 0;
     spare_count +=
-        TRY(loan.borrow_blocks(kSpareBlocks, required_count - inner_count - spare_count));
+        TRY(transfer.borrow_blocks(kSpareBlocks, required_count - inner_count - spare_count));
     if (inner_count < reservation.inner_count ||
         spare_count < std::min(required_count - inner_count, reservation.spare_count)) {
       reservation.is_contended = true;
@@ -319,15 +325,15 @@ Result<size_t> write_into_reserved_blocks(OpenFile& file, const Caller& caller,
       return size;
     });
   };
-  const SlotLock lock = TRY(acquire_loan_lock(file.volume, caller.stop_token));
-  return file.volume.run_with_worker(WorkerKind::kWriter, {},
-                                     [&](const WorkerLease& writer) -> Result<size_t> {
-                                       BlockLoan loan(file.volume, writer, file.get_inode_number());
-                                       TRY(loan.begin_loan(inner_blocks, required_count));
-                                       Result<size_t> size = borrow_and_write(writer, loan);
-                                       if (!loan.complete_loan()) loan.defer_completion();
-                                       return size;
-                                     });
+  const SlotLock lock = TRY(acquire_block_transfer_lock(file.volume, caller.stop_token));
+  return file.volume.run_with_worker(
+      WorkerKind::kWriter, {}, [&](const WorkerLease& writer) -> Result<size_t> {
+        BlockTransfer transfer(file.volume, writer, file.get_inode_number());
+        TRY(transfer.begin_block_transfer(inner_blocks, required_count));
+        Result<size_t> size = borrow_and_write(writer, transfer);
+        if (!transfer.complete_block_transfer()) transfer.defer_completion();
+        return size;
+      });
 }
 
 Result<void> trim_spare_blocks(Volume& volume, InodeNumber number) {

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "fs/inode/open_file.h"
-#include "fs/preallocation/loan_waiter.h"
+#include "fs/preallocation/block_transfer_waiter.h"
 #include "fs/preallocation/unwritten_extents.h"
 
 namespace poolfs {
@@ -88,7 +88,7 @@ Result<size_t> run_write(OpenFile& file, const Caller& caller, const Body& body)
   const auto lacks_space = [](const Result<size_t>& size) {
     return !size && size.error().code == ENOSPC;
   };
-  LoanWaiter waiter(file, caller);
+  BlockTransferWaiter waiter(file, caller);
   while (true) {
     std::optional<WriteReservation> reservation;
     auto size = file.volume.run(caller, Access::kWrite, [&](Context& context) -> Result<size_t> {

@@ -101,7 +101,7 @@ BlockUsage get_block_usage(Context& context, const Inode& inode) {
 }
 
 Result<void> extend_spare_blocks(Context& context, Inode& inode, const BlockUsage& old_usage) {
-  // During a loan, the added blocks are those that the write has borrowed.
+  // During a transfer, the added blocks are those that the write has borrowed.
   if (context.get_allocator().keeps_surplus()) return {};
   const auto [block_count, worker_count] = get_block_usage(context, inode);
   const bool has_grown =

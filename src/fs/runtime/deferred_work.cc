@@ -40,9 +40,9 @@ Result<void> Volume::run_deferred_tasks(DeferredCalls& tasks, const std::stop_to
 
 Result<void> Volume::finish_deferred_work(const std::stop_token& stop_token) {
   for (size_t index = 0; is_remote() && index < get_workers().get_writer_count(); ++index) {
-    // After a failure, the loan stays deferred.
+    // After a failure, the transfer stays deferred.
     if (const auto writer = get_workers().try_borrow_worker(index, stop_token))
-      std::ignore = services_.complete_deferred_loan(*writer);
+      std::ignore = services_.complete_deferred_block_transfer(*writer);
   }
   TRY(run_deferred_tasks(deferred_transactions_, stop_token));
   return run_deferred_tasks(deferred_cleanups_, stop_token);

@@ -27,7 +27,7 @@ Volume::Volume(std::unique_ptr<PoolContext> pool_context, const FileSystemOption
     : options_(options),
       services_(services),
       membership_(std::move(pool_context), [this](Host& host) -> Result<void> {
-        TRY(services_.complete_abandoned_loan(host));
+        TRY(services_.complete_abandoned_block_transfer(host));
         return options_.caches_pinned_names ? unpin_counter_.register_host(host) : Result<void>();
       }) {}
 
@@ -90,7 +90,7 @@ Result<void> Volume::run_on_worker(const WorkerLease& lease, const Caller& calle
                                    Body body, AttemptOutputs& outputs) {
   Worker& worker = lease.worker;
   if (worker.allocator && worker.allocator->keeps_surplus()) [[unlikely]] {
-    TRY(services_.complete_deferred_loan(lease));
+    TRY(services_.complete_deferred_block_transfer(lease));
   }
   SpaceConsumer consumer;
   RetryLimiter::Permit retry_permit;

@@ -43,8 +43,8 @@ class VolumeServices {
   virtual Result<void> attempt_retry_action(Context& context, const RetryAction& action) = 0;
   virtual Result<void> renew_directory_time(Context& context, const ShardTime& shard_time) = 0;
   virtual Result<void> overflow_directory(const Caller& caller, InodeNumber directory) = 0;
-  virtual Result<void> complete_deferred_loan(const WorkerLease& writer) = 0;
-  virtual Result<void> complete_abandoned_loan(Host& host) = 0;
+  virtual Result<void> complete_deferred_block_transfer(const WorkerLease& writer) = 0;
+  virtual Result<void> complete_abandoned_block_transfer(Host& host) = 0;
   // See fs/data/image_file_cache.h.
   virtual Result<void> read_image_file(Context& context, const ImageRecord& image, uint64_t offset,
                                        std::span<std::byte> output) = 0;
@@ -99,7 +99,7 @@ class Volume {
   void set_has_budgets(bool has_budgets) { has_budgets_ = has_budgets; }
   Evictor& get_evictor() { return services_.get_evictor(); }
   WorkerPool& get_workers() { return membership_.get_workers(); }
-  std::atomic<bool>& get_loan_lock() { return loan_lock_; }
+  std::atomic<bool>& get_block_transfer_lock() { return block_transfer_lock_; }
   uint32_t generate_handle_number() { return ++handle_count_; }
   uint64_t get_reclaimed_inode_count() const { return reclaimed_inode_count_; }
   void add_reclaimed_inodes(uint64_t count) { reclaimed_inode_count_ += count; }
@@ -202,7 +202,7 @@ class Volume {
   TreeCounters tree_counters_;
   TrafficRecorder traffic_recorder_;
   std::atomic<bool> has_budgets_ = false;
-  std::atomic<bool> loan_lock_ = false;
+  std::atomic<bool> block_transfer_lock_ = false;
   std::atomic<uint32_t> handle_count_ = 0;
   std::atomic<uint64_t> reclaimed_inode_count_ = 0;
   DeferredCalls deferred_transactions_{get_environment()};

@@ -29,7 +29,7 @@ struct WorkerState final : Worker::Extension {
   RetentionBounds retention_bounds;
   std::array<InodeNumber, kMaxPartitionCount> next_inode_numbers{};  // Each may be kNoInode.
   bool has_found_target = false;  // The name of its latest publication existed.
-  std::optional<LoanRecord> deferred_loan;
+  std::optional<BlockTransferRecord> deferred_block_transfer;
 };
 
 inline WorkerState& get_worker_state(Worker& worker) {

@@ -217,7 +217,7 @@ bool WorkerSet::is_borrowed(const Worker& writer) const {
 
 Result<void> WorkerSet::recall_writers(ReconnectingConnection& connection) {
   // Calls `function` with the slot and the home record of each borrowed writer.
-  const auto visit_loans = [this](const auto& function) {
+  const auto visit_worker_transfers = [this](const auto& function) {
     const std::scoped_lock lock(mutex_);
     for (size_t index = 0; index < writers_.size(); ++index) {
       WorkerSlot& slot = writers_[index];
@@ -226,13 +226,13 @@ Result<void> WorkerSet::recall_writers(ReconnectingConnection& connection) {
     }
   };
   std::map<HostIndex, Word> records;
-  visit_loans([&](const WorkerSlot&, HostIndex home) { records.try_emplace(home); });
+  visit_worker_transfers([&](const WorkerSlot&, HostIndex home) { records.try_emplace(home); });
   std::vector<PoolOperation> loads;
   loads.reserve(records.size());
   for (auto& [home, word] : records)
     loads.push_back(PoolOperation::make_load(pool_context_.layout.get_host_word(home), {&word, 1}));
   TRY(load_batch_or_damage(connection, loads));
-  visit_loans([&](WorkerSlot& slot, HostIndex home) {
+  visit_worker_transfers([&](WorkerSlot& slot, HostIndex home) {
     slot.is_recalled = decode_host_record(records[home]).state != HostState::kFree;
   });
   return {};

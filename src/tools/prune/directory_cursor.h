@@ -1,12 +1,12 @@
-// Opens the directories of a CacheTree relative to their ancestors. The kernel sends a request for
-// each component of a path, so opening each from the root would be quadratic in the depth.
+// Opens the directories of a ScannedTree relative to their ancestors. The kernel sends a request
+// for each component of a path, so opening each from the root would be quadratic in the depth.
 #pragma once
 
 #include <map>
 #include <mutex>
 
 #include "common/thread/parallel_tasks.h"
-#include "tools/prune/cache_tree.h"
+#include "tools/prune/scanned_tree.h"
 
 namespace poolfs::prune {
 

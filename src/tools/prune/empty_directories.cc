@@ -108,7 +108,7 @@ void mark_removable_directories(std::deque<CacheDirectory>& directories) {
   }
 }
 
-EmptyDirectories::EmptyDirectories(const CacheTree& tree) {
+EmptyDirectories::EmptyDirectories(const ScannedTree& tree) {
   for (const CacheDirectory& directory : tree.directories) {
     states_.push_back({directory.entry_count});
     if (directory.is_removable && directory.is_independent && directory.entry_count == 0) {

@@ -22,7 +22,7 @@ class EmptyDirectories {
  public:
   EmptyDirectories() = default;
   // `tree` must outlive this object.
-  explicit EmptyDirectories(const CacheTree& tree);
+  explicit EmptyDirectories(const ScannedTree& tree);
 
   // Accounts for a victim that is gone.
   void subtract_victim(const Victim& victim);

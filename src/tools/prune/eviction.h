@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "tools/prune/cache_tree.h"
+#include "tools/prune/scanned_tree.h"
 
 namespace poolfs::prune {
 

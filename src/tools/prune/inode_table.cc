@@ -51,7 +51,7 @@ Result<uint64_t> load_move_count(const DirectoryHandle& root) {
   return TRY(root.list_inode_versions({})).directory_move_count;
 }
 
-bool lacks_directory(const CacheTree& tree, const InodeVersions& earlier_versions,
+bool lacks_directory(const ScannedTree& tree, const InodeVersions& earlier_versions,
                      const InodeVersions& versions) {
   const std::unordered_set<InodeNumber> scanned_directories = tree.list_directory_inodes();
   // Not being a snapshot, the parents can form a cycle.

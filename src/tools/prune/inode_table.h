@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "tools/prune/cache_tree.h"
+#include "tools/prune/scanned_tree.h"
 
 namespace poolfs::prune {
 
@@ -17,7 +17,7 @@ Result<uint64_t> load_move_count(const DirectoryHandle& root);
 
 // True if `tree` lacks files of a directory that is in `earlier_versions`, and that is below the
 // root of `tree` in `versions`, and not hidden by a mount.
-bool lacks_directory(const CacheTree& tree, const InodeVersions& earlier_versions,
+bool lacks_directory(const ScannedTree& tree, const InodeVersions& earlier_versions,
                      const InodeVersions& versions);
 
 }  // namespace poolfs::prune

@@ -114,7 +114,7 @@ Result<std::string> Pruner::evict_moved_entries(const DirectoryHandle& root,
 // trace in the scan. Only the table shows it.
 Result<bool> Pruner::has_missed_directory(const DirectoryHandle& root,
                                           std::optional<InodeVersions>& first_versions) const {
-  const CacheTree& tree = scan_.tree;
+  const ScannedTree& tree = scan_.tree;
   if (!options_.origin_filter.is_empty() ||
       TRY(load_move_count(root)) == tree.directories.front().scope.move_count) {
     return false;
@@ -174,7 +174,7 @@ Result<Pruner::Scan> Pruner::scan_tree() {
     const std::lock_guard lock(mutex_);
     failures[path] = error;
   };
-  CacheTree tree;
+  ScannedTree tree;
   // An outage gives EIO too, and its partial scan would evict new entries. Only damage repeats.
   for (int scan_count = 1;; ++scan_count) {
     const auto earlier_failures = std::exchange(failures, {});

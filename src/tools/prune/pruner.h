@@ -74,7 +74,7 @@ class Pruner {
   using Clock = std::chrono::steady_clock;
 
   struct Scan {
-    CacheTree tree;
+    ScannedTree tree;
     Clock::time_point next_scan_time;
   };
 

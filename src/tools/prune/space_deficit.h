@@ -4,7 +4,7 @@
 #include <span>
 
 #include "metrics/space_resources.h"
-#include "tools/prune/cache_tree.h"
+#include "tools/prune/scanned_tree.h"
 
 namespace poolfs::prune {
 

@@ -5,7 +5,7 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "tools/prune/cache_tree.h"
+#include "tools/prune/scanned_tree.h"
 
 namespace poolfs::prune {
 

@@ -22,7 +22,7 @@ Result<void> UnverifiedFiles::load_files() {
 }
 
 // The move of a directory can also fail the eviction of a file that the scan has found.
-bool UnverifiedFiles::is_scan_complete(const CacheTree& tree) const {
+bool UnverifiedFiles::is_scan_complete(const ScannedTree& tree) const {
   return !tree.has_missing_directory && std::ranges::none_of(tree.files, [&](const auto& file) {
     return write_counts_.contains(file.state.inode);
   });
@@ -31,7 +31,7 @@ bool UnverifiedFiles::is_scan_complete(const CacheTree& tree) const {
 // A new directory holds only what has moved there, or is new too. One of the base image enters the
 // table with its first change.
 bool UnverifiedFiles::has_changed_directory(const InodeVersions& old_versions,
-                                            const CacheTree& tree) const {
+                                            const ScannedTree& tree) const {
   const std::unordered_set<InodeNumber> scanned_directories = tree.list_directory_inodes();
   const bool is_complete = is_scan_complete(tree);
   // Not being a snapshot, the parents can form a cycle.
@@ -56,7 +56,7 @@ bool UnverifiedFiles::has_changed_directory(const InodeVersions& old_versions,
   return false;
 }
 
-Result<void> UnverifiedFiles::remove_verified_files(const CacheTree& tree) {
+Result<void> UnverifiedFiles::remove_verified_files(const ScannedTree& tree) {
   for (const InodeNumber inode : tree.non_entry_inodes) write_counts_.erase(inode);
   if (write_counts_.empty()) return {};
   const uint64_t old_move_count = std::exchange(move_count_, TRY(load_move_count(root_)));

@@ -23,12 +23,12 @@ class UnverifiedFiles {
   // Adds every matching file of the pool. Files that are created later are never added.
   Result<void> load_files();
   // `tree` was scanned after the previous call, and its entries were evicted.
-  Result<void> remove_verified_files(const CacheTree& tree);
+  Result<void> remove_verified_files(const ScannedTree& tree);
   size_t get_count() const { return write_counts_.size(); }
 
  private:
-  bool is_scan_complete(const CacheTree& tree) const;
-  bool has_changed_directory(const InodeVersions& old_versions, const CacheTree& tree) const;
+  bool is_scan_complete(const ScannedTree& tree) const;
+  bool has_changed_directory(const InodeVersions& old_versions, const ScannedTree& tree) const;
 
   const DirectoryHandle& root_;
   InodeQuery query_;

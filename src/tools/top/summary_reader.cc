@@ -18,7 +18,7 @@ Result<std::vector<HostSummary>> poll_hosts(ReconnectingConnection& connection,
     HostInfo info;
     TrafficSummary summary;
   };
-  static_assert(sizeof(HostArea) == kLoanRecordOffset);
+  static_assert(sizeof(HostArea) == kBlockTransferRecordOffset);
 
   const std::vector<HostWords> table = TRY(load_host_table(connection));
   std::vector<HostArea> areas(table.size());

@@ -299,7 +299,7 @@ TEST_P(BackgroundEvictionTest, WriteIsDelayedWhileItsHostEvictsFromAPoolThatItHa
   create_tree("cache", kPoolSize);
   host_ = pool_->join_mapped_host({.environment = &environment_});
   const Usage blocks = REQUIRE(first_->get_space_usage({})).data_blocks;
-  // The excess must be more than the kMinEvictionsPerSample entries that one round claims.
+  // The excess must be more than the kMinEvictionsPerSample entries that one round reserves.
   constexpr size_t kSize = kEntrySize / 4;
   const size_t entry_count = (blocks.capacity * 97 / 100 - blocks.used) * kBlockSize / kSize;
   bool has_published = false;
@@ -325,7 +325,7 @@ TEST_P(BackgroundEvictionTest, WriteIsNotDelayedForTheExcessOfAnotherHost) {
   EXPECT_GT(write_count, 0);
 }
 
-// Each round claims a part of the other host's excess, evicts one block, and releases the rest.
+// Each round reserves a part of the other host's excess, evicts one block, and releases the rest.
 TEST_P(BackgroundEvictionTest, WriteIsNotDelayedForAReleasedClaim) {
   create_tree("cache", kPoolSize, /*is_independent=*/false);
   const Usage blocks = REQUIRE(first_->get_space_usage({})).data_blocks;

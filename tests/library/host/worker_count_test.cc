@@ -94,13 +94,13 @@ TEST_P(WorkerCountTest, EveryRecordCanBeJoinedWhileTheBorrowerIsPaused) {
     EXPECT_OK(host.write_file("file", "other content"));
     EXPECT_EQ(read_host_status(host).writer_count, 2);
   }
-  // One sweep returns the loans, although they have just been used.
+  // One sweep returns the borrowed workers, although they have just been used.
   run_maintenance_for(100ms, {first_});
   EXPECT_EQ(read_host_status(first_).writer_count, kWritersPerHost);
   EXPECT_TRUE(run_calls_at_once(hosts.back(), CallKind::kWrite, kWritersPerHost));
 }
 
-TEST_P(WorkerCountTest, RecoveryReturnsTheLoansOfAKilledHost) {
+TEST_P(WorkerCountTest, RecoveryReturnsTheBorrowedWorkersOfAKilledHost) {
   HostProcess process(*pool_, [&](const TestHost& host, HostProcess::Progress& progress) {
     run_calls_at_once(host, CallKind::kWrite, 64, [&] {
       REQUIRE(host.write_file("file", "content"));
@@ -114,7 +114,7 @@ TEST_P(WorkerCountTest, RecoveryReturnsTheLoansOfAKilledHost) {
   borrow_all_writers(first_);
 }
 
-TEST_P(WorkerCountTest, ConcurrentAppendsSurviveLoansAndReturns) {
+TEST_P(WorkerCountTest, ConcurrentAppendsSurviveTransfersAndReturns) {
   constexpr int kThreadCount = 32;
   std::atomic<int> running_count = kThreadCount;
   run_threads(kThreadCount + 1, [&](int index) {

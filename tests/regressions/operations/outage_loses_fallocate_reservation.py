@@ -22,7 +22,7 @@ descriptor = os.open(sys.argv[1], os.O_WRONLY)
 for offset in range(0, {FILE_SIZE}, 1 << 20): os.pwrite(descriptor, b"a" * (1 << 20), offset)"""
 
 
-def stop_during_loan(daemon, writer, path):
+def stop_during_block_transfer(daemon, writer, path):
     while writer.poll() is None:
         pause_daemon(daemon)
         time.sleep(0.005)
@@ -47,7 +47,7 @@ def check_behaviour(fixture):
         writer = fixture.start_program(
             [sys.executable, "-c", WRITER, f"{root}/{name}"], stderr=subprocess.DEVNULL
         )
-        if stop_during_loan(daemon, writer, f"{observer}/{name}"):
+        if stop_during_block_transfer(daemon, writer, f"{observer}/{name}"):
             break
     server.send_signal(signal.SIGSTOP)
     os.waitpid(server.pid, os.WUNTRACED)

@@ -1,4 +1,4 @@
-#include "tools/prune/cache_tree.h"
+#include "tools/prune/scanned_tree.h"
 
 #include <sys/stat.h>
 
@@ -52,7 +52,7 @@ void assign_preorder_indices(std::deque<CacheDirectory>& directories) {
 }
 
 // Moves the names that are no cache entries from the sorted `tree.files` to `tree.other_files`.
-void separate_other_files(CacheTree& tree) {
+void separate_other_files(ScannedTree& tree) {
   std::optional<CacheFile> largest_file;
   for (std::span<CacheFile> files = tree.files; !files.empty();) {
     const std::span<CacheFile> names = take_inode(files);
@@ -76,7 +76,7 @@ class TreeScanner {
               const OriginFilter& filter)
       : root_(root), thread_count_(thread_count), observer_(observer), filter_(filter) {}
 
-  Result<CacheTree> scan_tree() {
+  Result<ScannedTree> scan_tree() {
     const DirectoryPosition position = TRY(root_.get_directory_position());
     mount_points_ = TRY(root_.find_mount_points());
     CacheDirectory& root = tree_.directories.emplace_back();
@@ -251,7 +251,7 @@ class TreeScanner {
   const OriginFilter& filter_;
   std::set<std::string> mount_points_;
   std::mutex mutex_;  // Guards the next three members during the traversal.
-  CacheTree tree_;
+  ScannedTree tree_;
   std::vector<const CacheDirectory*> large_directories_;
   size_t total_file_count_ = 0;
 };
@@ -268,7 +268,7 @@ std::string CacheDirectory::get_path() const {
   return path;
 }
 
-std::unordered_set<InodeNumber> CacheTree::list_directory_inodes() const {
+std::unordered_set<InodeNumber> ScannedTree::list_directory_inodes() const {
   std::unordered_set<InodeNumber> inodes;
   for (const CacheDirectory& directory : directories) {
     if (directory.inode != InodeNumber{}) inodes.insert(directory.inode);
@@ -276,8 +276,8 @@ std::unordered_set<InodeNumber> CacheTree::list_directory_inodes() const {
   return inodes;
 }
 
-Result<CacheTree> scan_cache_tree(const DirectoryHandle& root, size_t thread_count,
-                                  const ScanObserver& observer, const OriginFilter& filter) {
+Result<ScannedTree> scan_cache_tree(const DirectoryHandle& root, size_t thread_count,
+                                    const ScanObserver& observer, const OriginFilter& filter) {
   return TreeScanner(root, thread_count, observer, filter).scan_tree();
 }
 

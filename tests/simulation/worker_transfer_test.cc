@@ -40,7 +40,7 @@ Host& join_new_host(Cluster& cluster) {
   return host;
 }
 
-void prepare_loan(Scenario& scenario, Host& host) {
+void prepare_worker_transfer(Scenario& scenario, Host& host) {
   host.process.spawn_fiber([&] { rename_with_borrowed_writer(scenario, host); });
   scenario.cluster.run_fibers();
   EXPECT_EQ(host.file_system->get_counter(Counter::kAddedWriters), 1);
@@ -50,9 +50,9 @@ Scenario::Action prepare_borrowing(Scenario& scenario) {
   return [&] { rename_with_borrowed_writer(scenario, scenario.victim_host); };
 }
 
-// Hosts join in both free records, which recalls the loan.
+// Hosts join in both free records, which recalls the worker transfer.
 Scenario::Action prepare_recall(Scenario& scenario) {
-  prepare_loan(scenario, scenario.victim_host);
+  prepare_worker_transfer(scenario, scenario.victim_host);
   for (int count = 0; count < 2; ++count) join_new_host(scenario.cluster);
   return [&] { scenario.cluster.run_maintenance(scenario.victim_host); };
 }
@@ -62,16 +62,16 @@ Scenario::Action prepare_recovery(Scenario& scenario) {
   constexpr uint64_t kMutationCount = 6;
   Cluster& cluster = scenario.cluster;
   Host& dead_host = join_new_host(cluster);
-  prepare_loan(scenario, dead_host);
+  prepare_worker_transfer(scenario, dead_host);
   dead_host.process.call_before_access(
       kMutationCount, [&] { cluster.crash_host(dead_host, CrashKind::kPowerLoss); },
       AccessFilter::kMutation);
-  prepare_loan(scenario, dead_host);
+  prepare_worker_transfer(scenario, dead_host);
   EXPECT_TRUE(dead_host.process.has_crashed());
   return [&] { cluster.fence_records(&dead_host.process, scenario.victim_host.process); };
 }
 
-class WorkerLoanTest : public testing::TestWithParam<std::tuple<bool, bool>> {
+class WorkerTransferTest : public testing::TestWithParam<std::tuple<bool, bool>> {
  protected:
   static void check_crash_points(const Scenario::Preparation& prepare) {
     const bool should_crash = std::get<1>(GetParam());
@@ -105,17 +105,17 @@ class WorkerLoanTest : public testing::TestWithParam<std::tuple<bool, bool>> {
   }
 };
 
-TEST_P(WorkerLoanTest, Borrowing) { check_crash_points(prepare_borrowing); }
-TEST_P(WorkerLoanTest, Recall) { check_crash_points(prepare_recall); }
-TEST_P(WorkerLoanTest, RecoveryOfABorrower) { check_crash_points(prepare_recovery); }
+TEST_P(WorkerTransferTest, Borrowing) { check_crash_points(prepare_borrowing); }
+TEST_P(WorkerTransferTest, Recall) { check_crash_points(prepare_recall); }
+TEST_P(WorkerTransferTest, RecoveryOfABorrower) { check_crash_points(prepare_recovery); }
 
-INSTANTIATE_TEST_SUITE_P(Simulation, WorkerLoanTest,
+INSTANTIATE_TEST_SUITE_P(Simulation, WorkerTransferTest,
                          testing::Combine(testing::Bool(), testing::Bool()), [](const auto& info) {
                            return std::string(std::get<0>(info.param) ? "Remote" : "Mapped") +
                                   (std::get<1>(info.param) ? "Crash" : "Pause");
                          });
 
-TEST(PartitionedWorkerLoanTest, SearchForAWriterStartsInTheHomePartition) {
+TEST(PartitionedWorkerTransferTest, SearchForAWriterStartsInTheHomePartition) {
   Cluster cluster({.simulator = {.is_remote = true},
                    .format = {.max_hosts = 16,
                               .partition_count = 8,

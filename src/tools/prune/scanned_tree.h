@@ -19,7 +19,7 @@ struct CacheDirectory {
   std::string name;     // Empty for the root.
   std::string names{};  // Of its files, each NUL-terminated.
   size_t entry_count = 0;
-  size_t index = 0;                        // In CacheTree::directories.
+  size_t index = 0;                        // In ScannedTree::directories.
   size_t depth = 0;                        // 0 for the root.
   size_t preorder_index = 0;               // In a depth-first traversal of the tree.
   const CacheDirectory* parent = nullptr;  // Null for the root.
@@ -69,7 +69,7 @@ struct OtherFiles {
   std::string largest_path{};
 };
 
-struct CacheTree {
+struct ScannedTree {
   // Without the directories that could not be listed.
   std::unordered_set<InodeNumber> list_directory_inodes() const;
 
@@ -96,8 +96,8 @@ struct ScanObserver {
 
 // Leaves out the files that do not match `filter`, those of the base image, other mounts, and what
 // symbolic links point to. A directory that cannot be read is reported and skipped.
-Result<CacheTree> scan_cache_tree(const DirectoryHandle& root, size_t thread_count,
-                                  const ScanObserver& observer, const OriginFilter& filter = {});
+Result<ScannedTree> scan_cache_tree(const DirectoryHandle& root, size_t thread_count,
+                                    const ScanObserver& observer, const OriginFilter& filter = {});
 
 // Fails with ENOENT if `name` is gone.
 Result<fuse::EntryState> read_entry_state(const DirectoryHandle& directory, std::string_view name);

@@ -1,4 +1,4 @@
-#include "txn/read_cache/snapshot.h"
+#include "txn/read_cache/validated_read_batch.h"
 
 #include <algorithm>
 
@@ -14,13 +14,15 @@ Region get_accessed_range(const PoolOperation& operation) {
 
 }  // namespace
 
-Snapshot::Source Snapshot::add_step(const PoolOperation& operation, Role role) {
+ValidatedReadBatch::Source ValidatedReadBatch::add_step(const PoolOperation& operation, Role role) {
   steps_.push_back({.operation = operation, .role = role});
   return {steps_.size() - 1};
 }
 
-Snapshot::Source Snapshot::add_dependent_step(Role role, Source source, Dependency dependency,
-                                              PoolOffset base, size_t max_size) {
+ValidatedReadBatch::Source ValidatedReadBatch::add_dependent_step(Role role, Source source,
+                                                                  Dependency dependency,
+                                                                  PoolOffset base,
+                                                                  size_t max_size) {
   dependency.source_distance = steps_.size() - source.index;
   dependency.alternative_count = source.alternative_count;
   const auto* stored = new (allocate_bytes(sizeof(Dependency)).data()) Dependency(dependency);
@@ -29,21 +31,24 @@ Snapshot::Source Snapshot::add_dependent_step(Role role, Source source, Dependen
                   role);
 }
 
-Snapshot::Source Snapshot::add_dependent_words(Source source, Dependency dependency,
-                                               PoolOffset base, uint32_t word_count) {
+ValidatedReadBatch::Source ValidatedReadBatch::add_dependent_words(Source source,
+                                                                   Dependency dependency,
+                                                                   PoolOffset base,
+                                                                   uint32_t word_count) {
   dependency.min_length = word_count * kWordSize;
   return add_dependent_step(Role::kWords, source, dependency, base, dependency.min_length);
 }
 
-PoolOffset Snapshot::restrict_to_units(Dependency& dependency, Heap heap,
-                                       PartitionIndex partition) const {
+PoolOffset ValidatedReadBatch::restrict_to_units(Dependency& dependency, Heap heap,
+                                                 PartitionIndex partition) const {
   dependency.first_index = layout_.get_first_unit(heap, partition);
   dependency.index_count = layout_.get_partition_capacity(heap);
   return layout_.get_unit(heap, dependency.first_index);
 }
 
-Snapshot::Source Snapshot::add_record(Source slot, Heap heap, PartitionIndex partition,
-                                      bool is_whole_unit) {
+ValidatedReadBatch::Source ValidatedReadBatch::add_record(Source slot, Heap heap,
+                                                          PartitionIndex partition,
+                                                          bool is_whole_unit) {
   const auto unit_size = static_cast<uint16_t>(kUnitSizes[heap]);
   constexpr uint16_t kGranularity = RecordReference::kSizeGranularity;
   // The fields are those of a RecordReference.
@@ -60,13 +65,13 @@ Snapshot::Source Snapshot::add_record(Source slot, Heap heap, PartitionIndex par
   return record;
 }
 
-void Snapshot::add_dependent_bytes(Source source, const Dependency& dependency, PoolOffset base,
-                                   size_t max_size, Source guard) {
+void ValidatedReadBatch::add_dependent_bytes(Source source, const Dependency& dependency,
+                                             PoolOffset base, size_t max_size, Source guard) {
   add_dependent_step(Role::kBytes, source, dependency, base, max_size);
   steps_.back().guard = guard;
 }
 
-void Snapshot::build_batch(std::vector<PoolOperation>& batch) {
+void ValidatedReadBatch::build_batch(std::vector<PoolOperation>& batch) {
   batch.clear();
   for (const Step& step : steps_) batch.push_back(step.operation);
   for (const Step& step : steps_) {
@@ -82,8 +87,8 @@ void Snapshot::build_batch(std::vector<PoolOperation>& batch) {
   }
 }
 
-void Snapshot::collect_results(std::span<const PoolOperation> batch,
-                               MetadataCache& metadata_cache) {
+void ValidatedReadBatch::collect_results(std::span<const PoolOperation> batch,
+                                         MetadataCache& metadata_cache) {
   clear_results();
   auto repetition = batch.begin() + std::ssize(steps_);
   for (size_t index = 0; index < steps_.size(); ++index) {
@@ -127,8 +132,8 @@ void Snapshot::collect_results(std::span<const PoolOperation> batch,
   }
 }
 
-const Snapshot::LoadedWord* Snapshot::find_guard(std::span<const PoolOperation> batch,
-                                                 Source guard) const {
+const ValidatedReadBatch::LoadedWord* ValidatedReadBatch::find_guard(
+    std::span<const PoolOperation> batch, Source guard) const {
   for (size_t distance = 0; distance <= guard.alternative_count; ++distance) {
     const Region range = get_accessed_range(batch[guard.index - distance]);
     if (range.size == 0) continue;
@@ -140,13 +145,13 @@ const Snapshot::LoadedWord* Snapshot::find_guard(std::span<const PoolOperation> 
   return nullptr;
 }
 
-const Snapshot::LoadedWord* Snapshot::find_word(PoolOffset address) const {
+const ValidatedReadBatch::LoadedWord* ValidatedReadBatch::find_word(PoolOffset address) const {
   const auto word = std::ranges::find(words_, address, &LoadedWord::address);
   return word == words_.end() ? nullptr : &*word;
 }
 
-std::span<const std::byte> Snapshot::find_bytes(PoolOffset guard, const Word& guard_word,
-                                                PoolOffset offset) const {
+std::span<const std::byte> ValidatedReadBatch::find_bytes(PoolOffset guard, const Word& guard_word,
+                                                          PoolOffset offset) const {
   for (const Copy& copy : copies_) {
     if (copy.guard.address == guard && copy.guard.word == guard_word && copy.offset <= offset &&
         offset < copy.offset + copy.bytes.size()) {

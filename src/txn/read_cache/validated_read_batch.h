@@ -15,7 +15,7 @@
 
 namespace poolfs {
 
-class Snapshot {
+class ValidatedReadBatch {
  public:
   // The step whose output a dependent step uses: step `index`, or if that was skipped, one of the
   // `alternative_count` steps before it.
@@ -29,7 +29,7 @@ class Snapshot {
     bool is_stable = false;
   };
 
-  Snapshot(const Layout& layout, std::pmr::memory_resource& arena)
+  ValidatedReadBatch(const Layout& layout, std::pmr::memory_resource& arena)
       : layout_(layout), arena_(arena) {}
 
   // A load whose words the caller validates itself.

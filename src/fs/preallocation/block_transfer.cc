@@ -1,4 +1,4 @@
-#include "fs/preallocation/block_loan.h"
+#include "fs/preallocation/block_transfer.h"
 
 #include <algorithm>
 
@@ -9,38 +9,39 @@ bool is_outage(const Error& error) { return translate_error(error, {}).value().i
 
 }  // namespace
 
-Result<void> BlockLoan::complete_abandoned_loan(Volume& volume, Host& host) {
-  const auto record = TRY(load_loan_record(host.get_monitor_connection(), host.get_index()));
+Result<void> BlockTransfer::complete_abandoned_block_transfer(Volume& volume, Host& host) {
+  const auto record =
+      TRY(load_block_transfer_record(host.get_monitor_connection(), host.get_index()));
   if (!record) return {};
   Worker* worker = host.get_workers().find_writer(record->worker);
   if (worker == nullptr)
-    return store_loan_record(host.get_monitor_connection(), host.get_index(), {});
+    return store_block_transfer_record(host.get_monitor_connection(), host.get_index(), {});
   const WorkerLease writer{{}, host, *worker};
-  return BlockLoan(volume, writer, *record).complete_loan();
+  return BlockTransfer(volume, writer, *record).complete_block_transfer();
 }
 
-PartitionAllocator& BlockLoan::get_partition_allocator() const {
+PartitionAllocator& BlockTransfer::get_partition_allocator() const {
   return writer_.worker.allocator->get_partition(
       volume_.get_layout().get_home_partition(record_.inode));
 }
 
-Result<void> BlockLoan::begin_loan(BlockRange data_blocks, uint64_t spare_count) {
+Result<void> BlockTransfer::begin_block_transfer(BlockRange data_blocks, uint64_t spare_count) {
   record_.first_block = data_blocks.first;
   record_.end_block = data_blocks.end;
   record_.spare_count = spare_count;
   record_.worker = writer_.worker.txn.get_worker().value_or(kNoWorker);
-  TRY(store_loan_record(writer_.worker.connection, writer_.host.get_index(), record_));
+  TRY(store_block_transfer_record(writer_.worker.connection, writer_.host.get_index(), record_));
   writer_.worker.allocator->set_keeps_surplus(true);
   return {};
 }
 
-void BlockLoan::assume_all_borrowed() {
+void BlockTransfer::assume_all_borrowed() {
   writer_.worker.allocator->set_keeps_surplus(true);
   borrowed_ranges_ = {{record_.first_block, record_.end_block},
                       {kSpareBlocks.first, kSpareBlocks.first + record_.spare_count}};
 }
 
-Result<uint64_t> BlockLoan::borrow_blocks(BlockRange range, uint64_t max_count) {
+Result<uint64_t> BlockTransfer::borrow_blocks(BlockRange range, uint64_t max_count) {
   uint64_t count = 0;
   while (count < max_count) {
     const auto free_blocks = [&](Context& context) -> Result<BlockRange> {
@@ -60,31 +61,33 @@ Result<uint64_t> BlockLoan::borrow_blocks(BlockRange range, uint64_t max_count) 
   return count;
 }
 
-Result<void> BlockLoan::complete_loan() {
+Result<void> BlockTransfer::complete_block_transfer() {
   TRY(return_all_blocks());
-  return store_loan_record(writer_.worker.connection, writer_.host.get_index(), {});
+  return store_block_transfer_record(writer_.worker.connection, writer_.host.get_index(), {});
 }
 
-void BlockLoan::defer_completion() {
+void BlockTransfer::defer_completion() {
   if (writer_.worker.allocator->keeps_surplus())
-    get_worker_state(writer_.worker).deferred_loan = record_;
+    get_worker_state(writer_.worker).deferred_block_transfer = record_;
 }
 
-// The LoanRecord stays in the pool, since it may be that of a later loan. Completing a loan twice
-// only reserves further blocks.
-Result<void> BlockLoan::complete_deferred_loan(Volume& volume, const WorkerLease& writer) {
-  const auto record = std::exchange(get_worker_state(writer.worker).deferred_loan, std::nullopt);
+// The BlockTransferRecord stays in the pool, since it may be that of a later transfer. Completing a
+// transfer twice only reserves further blocks.
+Result<void> BlockTransfer::complete_deferred_block_transfer(Volume& volume,
+                                                             const WorkerLease& writer) {
+  const auto record =
+      std::exchange(get_worker_state(writer.worker).deferred_block_transfer, std::nullopt);
   if (!record) return {};
-  BlockLoan loan(volume, writer, *record);
-  Result<void> result = loan.return_all_blocks();
-  if (!result) loan.defer_completion();
+  BlockTransfer transfer(volume, writer, *record);
+  Result<void> result = transfer.return_all_blocks();
+  if (!result) transfer.defer_completion();
   return result;
 }
 
-Result<void> BlockLoan::return_all_blocks() {
+Result<void> BlockTransfer::return_all_blocks() {
   std::ranges::sort(borrowed_ranges_, {}, &BlockRange::first);
   // Borrowing may have emptied and freed extent nodes, which returning the blocks of a concurrent
-  // loan must allocate again. So up to kNodeBlockCount further blocks become spare blocks, or
+  // transfer must allocate again. So up to kNodeBlockCount further blocks become spare blocks, or
   // each such cycle would lose one to the pool.
   uint64_t spare_count = borrowed_ranges_.empty() ? 0 : kNodeBlockCount;
   for (const BlockRange range : borrowed_ranges_) {
@@ -96,7 +99,7 @@ Result<void> BlockLoan::return_all_blocks() {
   }
   TRY(return_blocks(kSpareBlocks, spare_count));
   // The returned extents may have taken new nodes from the emergency reserve. This file pays for
-  // them, or else the file of the writer's next loan would.
+  // them, or else the file of the writer's next transfer would.
   if (spare_count > 0) {
     std::ignore = borrow_blocks(
         kSpareBlocks, get_partition_allocator().count_missing_emergency_units(Heap::kData));
@@ -107,7 +110,7 @@ Result<void> BlockLoan::return_all_blocks() {
 
 // Maps up to `max_count` blocks of the reservation into the holes of `range`, as unwritten
 // extents. Blocks that have been written meanwhile are skipped.
-Result<void> BlockLoan::return_blocks(BlockRange range, uint64_t max_count) {
+Result<void> BlockTransfer::return_blocks(BlockRange range, uint64_t max_count) {
   const auto reserve_next_hole = [&](Context& context) -> Result<BlockRange> {
     const uint64_t count = get_partition_allocator().count_available_units(Heap::kData);
     if (count == 0) return BlockRange{range.end, range.end};

@@ -7,13 +7,13 @@
 
 namespace poolfs {
 
-// Returns the loans of `inode`. If there is none and the attempt validates, no block of `inode` is
-// borrowed. A loan that has ended during an outage can still be listed.
-Result<std::vector<LoanRecord>> find_loans(Context& context, const Inode& inode);
+// Returns the transfers of `inode`. If there is none and the attempt validates, no block of `inode`
+// is borrowed. A transfer that has ended during an outage can still be listed.
+Result<std::vector<BlockTransferRecord>> find_block_transfers(Context& context, const Inode& inode);
 
-class LoanWaiter {
+class BlockTransferWaiter {
  public:
-  LoanWaiter(OpenFile& file, const Caller& caller) : file_(file), caller_(caller) {}
+  BlockTransferWaiter(OpenFile& file, const Caller& caller) : file_(file), caller_(caller) {}
 
   // Sleeps before a retry. Returns false once the borrowers have made no progress for 2 s, since a
   // paused host may never return its blocks.
@@ -22,7 +22,7 @@ class LoanWaiter {
  private:
   struct Progress {
     Timestamp change_time = 0;
-    std::vector<LoanRecord> loans;
+    std::vector<BlockTransferRecord> transfers;
   };
 
   OpenFile& file_;
