@@ -20,8 +20,8 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/support/python"))
-from harness.network import find_port_pair  # type: ignore[import]  # noqa: E402
-from harness.ring_cluster import Ring  # type: ignore[import]  # noqa: E402
+from harness.network import find_port_pair  # noqa: E402
+from harness.ring_cluster import Ring  # noqa: E402
 
 SMALL_OBJECT_SIZE, LARGE_OBJECT_SIZE = 20_000, 8_000_000
 FLOOD_CLIENT_COUNT, PUTS_PER_SECOND, ROUND_COUNT = 8, 100, 3
