@@ -1,4 +1,4 @@
-# A link into the root fails the first refresh (open)
+# A link into the root fails the first refresh (fixed until the kernel evicts an entry)
 
 **Symptom.** `mount/refresh_fails_beside_other_calls` failed with ESTALE from `lseek`, `setxattr` or `flock`, on two CPUs of a loaded machine.
 
@@ -9,8 +9,13 @@ I then suspected a refresh that keeps losing against writes, but its timeout is 
 `link` holds that lock and waits for the inode's, whose holder waits for the refresh. [The earlier fix](bug-link-into-root-waits-for-refresh.md) covers only the refresh of `link` itself.
 `tests/regressions/mount/link_into_root_fails_first_refresh.py` forces this order.
 
-| Option, none built | Objection |
+| Option | Result |
 |---|---|
-| Look the hidden directory up once, before the mount is ready | It would end these test failures, but the kernel can evict the entry later |
-| Keep a descriptor of it on the private mount | Complete, but a mapped pool's daemon has no private mount if it is root, and one that is not root may be unable to create it |
+| **Look the hidden directory up once, before the mount is ready** | Built. It adds one lookup to the start, and no thread. The first reply to a STATFS waits for it, so an `umount` after that does not find the mount busy. The kernel can evict the entry later |
+| Keep a descriptor of it on the private mount | Complete where there is one. But a mapped pool's daemon has no private mount if it is root, and one that is not root may be unable to create it |
+| Look it up again after each FORGET | A lookup that no request waits for can make `umount` fail |
+| Open it by a file handle | By reading, the kernel reconnects a directory's entry under its parent's lock |
 | Repeat the refresh | `link` stays blocked until the request is answered |
+
+**Still open.** After an eviction of the entry, the same order fails as before: `mount/link_into_root_fails_refresh_after_eviction`.
+The two older scripts about such links now evict the entry first, or they would no longer reach the code that they test.

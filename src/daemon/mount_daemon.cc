@@ -131,7 +131,8 @@ Result<void> MountDaemon::start_fuse_session(const Attributes& root) {
   }
   timed_handler_.emplace(*handler, options_.metrics_address.empty() ? nullptr : &latencies_,
                          monitor_->get_error_counts(), monitor_->get_traffic_meter());
-  session_ = TRY(fuse::KernelSession::start(*mount_, *timed_handler_, options_.transport));
+  session_ = TRY(fuse::KernelSession::start(*mount_, *timed_handler_, options_.transport,
+                                            [this] { pool_handler_->cache_node_directory(); }));
   return {};
 }
 

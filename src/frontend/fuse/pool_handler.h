@@ -43,6 +43,12 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply handle_request(Request& request) override;
   bool can_block(uint32_t opcode) const override;
 
+  // The first lookup of the hidden directory needs the root's lock. A link() can hold that while it
+  // waits for a call that waits for a refresh. After a failure, a refresh makes that lookup.
+  void cache_node_directory() {
+    std::ignore = client_.resolve_path({make_node_name(kNodeDirectoryId)}, {});
+  }
+
   size_t count_nodes() { return nodes_.count_nodes(); }
   InodeNumber get_inode(uint64_t node_id) { return nodes_.get_info(node_id).inode; }
 

@@ -7,11 +7,14 @@ import time
 
 from harness.files import write_file
 from harness.mount_cluster import run_test
+from harness.mounts import drop_unused_entries
 from harness.system_calls import get_errno_name
 
 
 def test_link(cluster, is_control):
     first, second = cluster.start_hosts(2, mount_options=["--allow-other"])
+    os.statvfs(second)  # Returns once the daemon has looked up its hidden directory.
+    drop_unused_entries(second)
     os.mkdir(f"{first}/directory")
     for path in (first, f"{first}/directory"):
         os.chmod(path, 0o777)

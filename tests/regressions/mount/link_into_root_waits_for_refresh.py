@@ -10,6 +10,7 @@ import time
 
 from harness.files import read_file, write_file
 from harness.mount_cluster import run_test
+from harness.mounts import drop_unused_entries
 
 
 def is_waiting_for_directory_lock(pid):
@@ -24,6 +25,8 @@ def is_waiting_for_directory_lock(pid):
 
 def test_link(cluster, is_control):
     first, second = cluster.start_hosts(2, mount_options=["--allow-other"])
+    os.statvfs(second)  # Returns once the daemon has looked up its hidden directory.
+    drop_unused_entries(second)
     os.chmod(first, 0o777)
     write_file(f"{first}/file", b"x")
     os.open(f"{second}/file", os.O_PATH)

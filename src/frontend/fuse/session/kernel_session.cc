@@ -59,9 +59,9 @@ std::string describe_uring_requirement(const std::filesystem::path& parameter_pa
   return fmt::format("run `echo Y | sudo tee {}` and mount again", parameter_path.native());
 }
 
-Result<std::unique_ptr<KernelSession>> KernelSession::start(KernelMount& mount,
-                                                            RequestHandler& handler,
-                                                            TransportChoice choice) {
+Result<std::unique_ptr<KernelSession>> KernelSession::start(
+    KernelMount& mount, RequestHandler& handler, TransportChoice choice,
+    const std::function<void()>& prepare_mount) {
   std::unique_ptr<KernelSession> session(new KernelSession(mount, handler));
   session->disconnect_event_.reset(eventfd(0, EFD_CLOEXEC));
   const int event = session->disconnect_event_.get();
@@ -78,6 +78,7 @@ Result<std::unique_ptr<KernelSession>> KernelSession::start(KernelMount& mount,
         pthread_setname_np(pthread_self(), "fuse-signals");
         while (sleep_unless_stopped(kTickInterval, stop_token)) dispatcher.stop_killed_requests();
       });
+  prepare_mount();
   session->probe_.run_probe(mount.get_root_path(), mount.get_minor_version());
   return session;
 }

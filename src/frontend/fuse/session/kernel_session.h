@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <thread>
 
@@ -20,9 +21,11 @@ std::string describe_uring_requirement(const std::filesystem::path& parameter_pa
 // Serves one kernel mount. Destruction unmounts it and ends the requests in flight.
 class KernelSession {
  public:
-  // `mount` and `handler` must outlive the session.
-  static Result<std::unique_ptr<KernelSession>> start(KernelMount& mount, RequestHandler& handler,
-                                                      TransportChoice choice);
+  // `mount` and `handler` must outlive the session. `prepare_mount` runs while requests are served,
+  // and before the first reply to a STATFS, which programs take for the mount's readiness.
+  static Result<std::unique_ptr<KernelSession>> start(
+      KernelMount& mount, RequestHandler& handler, TransportChoice choice,
+      const std::function<void()>& prepare_mount = [] {});
   KernelSession(const KernelSession&) = delete;
   KernelSession& operator=(const KernelSession&) = delete;
   ~KernelSession() { mount_.unmount(); }

@@ -1,7 +1,11 @@
 """Reads and changes the mount table, without a request to a daemon."""
+import os
 import subprocess
 
 from harness.system_calls import CLONE_NEWNS, check_call_result, libc
+
+AT_FDCWD = -100
+FSCONFIG_CMD_RECONFIGURE = 7
 
 
 def read_mount_table():
@@ -23,6 +27,14 @@ def detach_mount(mount_point):
     if is_mounted(mount_point):
         command = ["umount", "--lazy", "--no-canonicalize", "--internal-only", mount_point]
         subprocess.run(command, capture_output=True, timeout=20)
+
+
+def drop_unused_entries(mount_point):
+    """A reconfiguration shrinks the entry cache of that mount alone, and changes no option."""
+    context = libc.fspick(AT_FDCWD, os.fsencode(mount_point), 0)
+    check_call_result(context)
+    check_call_result(libc.fsconfig(context, FSCONFIG_CMD_RECONFIGURE, None, None, 0))
+    os.close(context)
 
 
 def enter_private_mount_namespace():
