@@ -58,6 +58,9 @@ class Allocator {
     return balance_.has_excess_entries(partition);
   }
 
+  PartitionIndex avoid_headroom(PartitionIndex partition, uint64_t block_count) const {
+    return balance_.avoid_headroom(partition, block_count);
+  }
   // For file data that must be in `partition`. Fails with ENOSPC if only its headroom is left.
   Result<void> require_headroom(PartitionIndex partition);
 

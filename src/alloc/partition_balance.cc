@@ -24,6 +24,10 @@ double compute_heap_fullness(const Usage& usage) {
   return compute_fraction(usage.used, usage.capacity);
 }
 
+bool is_in_headroom(const PerHeap<Usage>& usage) {
+  return compute_heap_fullness(usage[Heap::kData]) > 1 - 1.0 / kHeadroomDivisor;
+}
+
 // Nothing counts the table's entries, but nearly each has a record.
 double compute_table_fullness(const Layout& layout, const PerHeap<Usage>& usage) {
   return compute_fraction(usage[Heap::kRecord].used,
@@ -55,9 +59,21 @@ bool PartitionBalance::has_fewer_entries(PartitionIndex partition, PartitionInde
 }
 
 bool PartitionBalance::has_only_headroom(PartitionIndex partition) const {
-  return blocks_.overfull.contains(partition) &&
-         compute_heap_fullness(usages_[to_integer(partition)][Heap::kData]) >
-             1 - 1.0 / kHeadroomDivisor;
+  return blocks_.overfull.contains(partition) && is_in_headroom(usages_[to_integer(partition)]);
+}
+
+PartitionIndex PartitionBalance::avoid_headroom(PartitionIndex partition,
+                                                uint64_t block_count) const {
+  if (usages_.empty() || !is_in_headroom(usages_[to_integer(partition)])) return partition;
+  PartitionIndex selected = partition;
+  uint64_t min_free_count = block_count;
+  for (const PartitionIndex other : layout_.get_partitions() - PartitionSet::make(partition)) {
+    const Usage& usage = usages_[to_integer(other)][Heap::kData];
+    if (usage.capacity - usage.used < min_free_count) continue;
+    selected = other;
+    min_free_count = usage.capacity - usage.used;
+  }
+  return selected;
 }
 
 void PartitionBalance::record_refill(PartitionIndex partition, const PerHeap<Usage>& usage) {

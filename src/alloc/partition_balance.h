@@ -33,6 +33,9 @@ class PartitionBalance {
   bool has_fewer_entries(PartitionIndex partition, PartitionIndex other) const;
   // True if `partition` is overfull, and its last blocks should remain for names and extent nodes.
   bool has_only_headroom(PartitionIndex partition) const;
+  // Returns the emptiest other partition if `partition` has no more free blocks than its headroom,
+  // and the other has `block_count`. Otherwise returns `partition`.
+  PartitionIndex avoid_headroom(PartitionIndex partition, uint64_t block_count) const;
 
   // Each refill loads the usage of its own partition anyway.
   void record_refill(PartitionIndex partition, const PerHeap<Usage>& usage);

@@ -117,6 +117,19 @@ TEST_F(FragmentedEntryInLargePoolTest, RemovedEntriesShareTheirReclamation) {
   expect_consistent_members();
 }
 
+// Holes separate the extents, so the file needs another extent node in its own partition for every
+// few hundred blocks, wherever those are.
+TEST_F(FragmentedEntryInLargePoolTest, ShortWritesOfOneFileFillAllPartitions) {
+  // These are the most blocks that one write needs, with its extent nodes.
+  constexpr uint64_t kMaxWriteBlockCount = 12;
+  const std::string data(8 * kBlockSize, 'x');
+  File file = REQUIRE(host_.open("filler", O_WRONLY | O_CREAT));
+  for (uint64_t offset = 0; write_string(file, offset, data);) offset += data.size() + kBlockSize;
+  const Usage usage = REQUIRE(host_->get_space_usage({})).data_blocks;
+  EXPECT_LT(usage.capacity - usage.used, MemberServers::kMemberCount * kMaxWriteBlockCount);
+  expect_consistent_members();
+}
+
 // The files grow in turn, so the blocks of each are in different bitmap words.
 TEST_F(FragmentedEntryInLargePoolTest, LargestRootsAreReclaimedOnAFullPool) {
   constexpr int kFileCount = 33;
@@ -137,10 +150,7 @@ TEST_F(FragmentedEntryInLargePoolTest, LargestRootsAreReclaimedOnAFullPool) {
     while (filler.allocate({}, 0, offset, length)) offset += length;
   }
   File last_filler = REQUIRE(host_.open("last-filler", O_WRONLY | O_CREAT));
-  // A write tries only two partitions, so another may still have a block after an ENOSPC.
-  for (uint32_t index = 0; index < MemberServers::kMemberCount; ++index) {
-    while (append_string(last_filler, block)) {
-    }
+  while (append_string(last_filler, block)) {
   }
   ASSERT_EQ(get_errno(append_string(last_filler, block)), ENOSPC);
 
