@@ -64,7 +64,7 @@ TEST_F(UpgradeCommandTest, MkfsSeesTheHostsOfAFormat1Device) {
 TEST_F(UpgradeCommandTest, KeepsOtherProcessesOut) {
   const auto pool = REQUIRE(MappedPool::open_path(path_));
   ASSERT_OK(pool->acquire_exclusive_lock());
-  expect_refusal({"status", path_}, "`poolfs upgrade` is running");
+  expect_refusal({"status", path_}, "`poolfs upgrade` or a recovery is running");
 }
 
 TEST_F(UpgradeCommandTest, RefusesAServerAddress) {

@@ -88,12 +88,12 @@ TEST_P(PruneTest, DryRunListsOneLinePerFileAndRemovesNothing) {
   create_file("line\nbreak\xFF", 4096, 3h);
   create_file("directory/" + std::string(255, 'n'), 4096, 2h);
   create_file("recent", 4096, 1h);
-  const std::string listing = fmt::format("{0}/line\\x0abreak\xFF\n{0}/directory/{1}\n",
+  const std::string listing = fmt::format("{0}/line\\x0abreak\\xff\n{0}/directory/{1}\n",
                                           get_cache(1).native(), std::string(255, 'n'));
   EXPECT_EQ(prune_cache({"--max-size", "4k", "--dry-run"}),
             listing + "would remove 2 files (8.0 KiB)\n");
   EXPECT_EQ(list_files().size(), 3);
-  EXPECT_THAT(prune_cache({"--max-size", "4k", "--verbose"}), HasSubstr("/line\\x0abreak\xFF\n"));
+  EXPECT_THAT(prune_cache({"--max-size", "4k", "--verbose"}), HasSubstr("/line\\x0abreak\\xff\n"));
   EXPECT_EQ(list_files(), Names{"recent"});
 }
 

@@ -330,8 +330,10 @@ TEST_P(CacheStoreCrashPointTest, RacingUploadSucceedsAndNoPartialObjectAppears) 
   run_crash_points(/*is_pipelined=*/false);
 }
 
-TEST_P(CacheStoreCrashPointTest, PipelinedUploadLeavesNoPartialObject) {
-  if (!std::get<1>(GetParam())) GTEST_SKIP() << "only a remote host pipelines";
+// Only a remote host pipelines.
+class PipelinedUploadCrashPointTest : public CacheStoreCrashPointTest {};
+
+TEST_P(PipelinedUploadCrashPointTest, LeavesNoPartialObject) {
   run_crash_points(/*is_pipelined=*/true);
 }
 
@@ -348,6 +350,11 @@ INSTANTIATE_TEST_SUITE_P(Faults, CacheStoreCrashPointTest,
                          format_case);
 INSTANTIATE_TEST_SUITE_P(Outages, CacheStoreCrashPointTest,
                          testing::Combine(testing::Values(Fault::kOutage), testing::Values(true)),
+                         format_case);
+INSTANTIATE_TEST_SUITE_P(Faults, PipelinedUploadCrashPointTest,
+                         testing::Combine(testing::Values(Fault::kCrash, Fault::kPause,
+                                                          Fault::kOutage),
+                                          testing::Values(true)),
                          format_case);
 
 }  // namespace
