@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "fs/directory/placement.h"
 #include "simulation/cluster/final_check.h"
+#include "simulation/model/base_image.h"
 #include "simulation/model/linearizability.h"
 #include "simulation/scenario.h"
 #include "simulation/test_scale.h"
@@ -141,6 +143,18 @@ class MemberFaultTest : public testing::TestWithParam<uint32_t> {
     }
   }
 
+  // The name is on the member under test, and the inode and its blocks are on two different
+  // members. So the commit writes that member and another, and raises a high-water mark.
+  static Scenario::Action prepare_publication_on_member(Scenario& scenario) {
+    Operation publication = make_object_publication(scenario);
+    for (size_t index = 1; hash_name_to_partition(scenario.cluster.get_layout(), publication.inode,
+                                                  publication.name) != PartitionIndex{GetParam()};
+         ++index) {
+      publication.name = get_test_name(index);
+    }
+    return scenario.make_victim_action(std::move(publication));
+  }
+
   // The member returns to its state before `prepare`. A new host has seen none of the lost batches.
   // It must be refused, or else read correct bytes, also after the victim has resumed its call.
   // Returns the outcomes of its joins.
@@ -187,7 +201,7 @@ TEST_P(MemberFaultTest, Paused) {
 
 TEST_P(MemberFaultTest, RolledBack) {
   EXPECT_EQ(explore_rollback_points(prepare_write).size(), 2U);
-  EXPECT_EQ(explore_rollback_points(prepare_publication).size(), 2U);
+  EXPECT_EQ(explore_rollback_points(prepare_publication_on_member).size(), 2U);
   EXPECT_EQ(explore_rollback_points(prepare_first_read), std::set{false});
 }
 
