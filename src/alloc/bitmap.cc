@@ -102,50 +102,108 @@ Result<void> PartitionAllocator::add_usage(Heap heap, int64_t unit_count) {
   return txn_.store(address, TRY(txn_.load(address)) + unit_count);
 }
 
-// Takes free units from the `word_count` bitmap words at the cursor, and moves the cursor on.
-Result<void> PartitionAllocator::take_from_bitmap(Heap heap, uint32_t required_count,
-                                                  uint64_t word_count) {
-  const uint64_t base_index = layout_.get_first_unit(heap, partition_) / kUnitsPerBitmapWord;
-  uint64_t first_index = base_index + cursors_[heap].value_or(0);
-  const uint64_t end_index =
-      std::min(first_index + word_count, base_index + get_bitmap_word_count(heap));
-  std::vector<Word> words;
+// Prepares the load of `word_count` bitmap words at the cursor.
+PartitionAllocator::BitmapProbe PartitionAllocator::make_probe(Heap heap, uint32_t required_count,
+                                                               uint64_t word_count) const {
+  const uint64_t cursor = cursors_[heap].value_or(0);
+  return {heap, required_count,
+          layout_.get_first_unit(heap, partition_) / kUnitsPerBitmapWord + cursor,
+          std::vector<Word>(std::min(word_count, get_bitmap_word_count(heap) - cursor))};
+}
+
+// Returns the number of the loaded words that a later probe can skip.
+Result<uint64_t> PartitionAllocator::take_loaded_units(const BitmapProbe& probe) {
+  const Heap heap = probe.heap;
+  for (size_t index = 0; index < probe.words.size(); ++index) {
+    const uint32_t target_count =
+        probe.required_count + (used_slot_count_ < kMaxUsedSlotsAfterBatch
+                                    ? batch_sizes_[heap] - 1 + expected_counts_[heap]
+                                    : 0);
+    if (held_counts_[heap] >= target_count) return index - std::min<size_t>(index, 1);
+    if (changed_slots_.size() >= kMaxTakenSlots) return index;
+    const PoolOffset address = layout_.get_bitmap_word(heap, probe.first_index + index);
+    const Word word = TRY(txn_.resolve(address, probe.words[index]));
+    const uint32_t mask =
+        select_low_bits(~static_cast<uint32_t>(word.value), target_count - held_counts_[heap]);
+    if (mask == 0) continue;
+    TRY(txn_.add_to_read_set(address, word));
+    TRY(txn_.store(address, word.value | mask));
+    TRY(add_units({heap, static_cast<uint32_t>(probe.first_index + index), mask}));
+    TRY(add_usage(heap, std::popcount(mask)));
+  }
+  return probe.words.size();
+}
+
+// Takes free units from all `probes` in one transaction, and moves their cursors on.
+Result<void> PartitionAllocator::take_from_probes(std::span<BitmapProbe> probes) {
   std::array<Word, kUsageLineCount * kHeaps.size()> usage_words;
-  const auto take_units = [&]() -> Result<uint64_t> {
-    prefetch_usage_words(heap, 1);
-    const std::array loads = {
-        PoolOperation::make_load(layout_.get_bitmap_word(heap, first_index), words),
-        layout_.is_partitioned()
-            ? PoolOperation::make_load(layout_.get_usage_lines(partition_), usage_words)
-            : PoolOperation{}};
-    TRY(txn_.execute_loads(std::span(loads).first(layout_.is_partitioned() ? 2 : 1)));
-    for (size_t index = 0; index < words.size(); ++index) {
-      const uint32_t target_count =
-          required_count + (used_slot_count_ < kMaxUsedSlotsAfterBatch
-                                ? batch_sizes_[heap] - 1 + expected_counts_[heap]
-                                : 0);
-      if (held_counts_[heap] >= target_count) return index - std::min<size_t>(index, 1);
-      if (changed_slots_.size() == kMaxTakenSlots) return index;
-      const PoolOffset address = layout_.get_bitmap_word(heap, first_index + index);
-      const Word word = TRY(txn_.resolve(address, words[index]));
-      const uint32_t mask =
-          select_low_bits(~static_cast<uint32_t>(word.value), target_count - held_counts_[heap]);
-      if (mask == 0) continue;
-      TRY(txn_.add_to_read_set(address, word));
-      TRY(txn_.store(address, word.value | mask));
-      TRY(add_units({heap, static_cast<uint32_t>(first_index + index), mask}));
-      TRY(add_usage(heap, std::popcount(mask)));
-    }
-    return words.size();
-  };
-  do {
-    words.resize(end_index - first_index);
-    first_index += TRY(owner_.run_with_reservations(take_units));
-  } while (first_index < end_index && held_counts_[heap] < required_count);
-  cursors_[heap] = (first_index - base_index) % get_bitmap_word_count(heap);
+  std::vector<PoolOperation> loads;
+  for (BitmapProbe& probe : probes) {
+    loads.push_back(PoolOperation::make_load(layout_.get_bitmap_word(probe.heap, probe.first_index),
+                                             probe.words));
+  }
+  if (layout_.is_partitioned())
+    loads.push_back(PoolOperation::make_load(layout_.get_usage_lines(partition_), usage_words));
+  PerHeap<uint64_t> skipped_counts;
+  TRY(owner_.run_with_reservations([&]() -> Result<void> {
+    for (const BitmapProbe& probe : probes) prefetch_usage_words(probe.heap, 1);
+    TRY(txn_.execute_loads(loads));
+    for (const BitmapProbe& probe : probes)
+      skipped_counts[probe.heap] = TRY(take_loaded_units(probe));
+    return {};
+  }));
+  for (BitmapProbe& probe : probes) {
+    const Heap heap = probe.heap;
+    cursors_[heap] =
+        (cursors_[heap].value_or(0) + skipped_counts[heap]) % get_bitmap_word_count(heap);
+    probe.first_index += skipped_counts[heap];
+    probe.words.resize(probe.words.size() - skipped_counts[heap]);
+  }
   if (layout_.is_partitioned())
     owner_.balance_.record_refill(partition_, sum_usage_words(layout_, usage_words));
   return {};
+}
+
+// Takes free units from the `word_count` bitmap words at the cursor.
+Result<void> PartitionAllocator::take_from_bitmap(Heap heap, uint32_t required_count,
+                                                  uint64_t word_count) {
+  BitmapProbe probe = make_probe(heap, required_count, word_count);
+  do {
+    TRY(take_from_probes({&probe, 1}));
+  } while (!probe.words.empty() && held_counts_[heap] < required_count);
+  return {};
+}
+
+bool PartitionAllocator::is_running_low(Heap heap) const {
+  return !is_nearly_full_[heap] && !is_exhausted_[heap] &&
+         2 * count_available_units(heap) < batch_sizes_[heap];
+}
+
+// A worker of a partitioned pool has a small reservation in each partition, and so refills often.
+// One transaction therefore probes every heap that is running low.
+Result<void> PartitionAllocator::refill_low_heaps() {
+  if (!layout_.is_partitioned()) return {};
+  std::vector<BitmapProbe> probes;
+  for (const Heap heap : kHeaps) {
+    if (!is_running_low(heap)) continue;
+    if (!cursors_[heap])
+      cursors_[heap] = txn_.get_connection().generate_random() % get_bitmap_word_count(heap);
+    probes.push_back(make_probe(heap, std::max(held_counts_[heap], kEmergencyUnitCounts[heap]) + 1,
+                                kProbeWordCount));
+  }
+  if (probes.size() < 2) return {};
+  TRY(take_from_probes(probes));
+  for (const BitmapProbe& probe : probes) {
+    if (probe.words.empty() || txn_.get_conflict_count() > 0) cursors_[probe.heap].reset();
+  }
+  return {};
+}
+
+Result<void> PartitionAllocator::refill_missing_units() {
+  const uint32_t required_count = held_counts_[exhausted_heap_] + missing_unit_count_;
+  TRY(refill_low_heaps());
+  if (held_counts_[exhausted_heap_] >= required_count) return {};
+  return refill(exhausted_heap_, required_count - held_counts_[exhausted_heap_]);
 }
 
 // Free units are spread over a heap in use, so a few random probes find some unless it is nearly
@@ -203,22 +261,30 @@ Result<void> PartitionAllocator::fill_emergency_reserve() {
   return {};
 }
 
-// Sets `batch_sizes_`, the units per refill, to four times the allocations since the previous call,
-// and lets it decay by 1/16 per call. The limit is the default size times the workers per host,
-// since a host's other workers are mostly idle.
+// Sets `batch_sizes_`, the units per refill, to four times the allocations of the current period,
+// and lets it decay by 1/16 per period. A period is one call for each partition, since a worker
+// uses each that much more rarely. The limit is the default size times the workers per host, since
+// a host's other workers are mostly idle.
 Result<void> PartitionAllocator::adjust_reservation() {
   const PerHeap<uint32_t> allocated_counts = std::exchange(allocated_counts_, {});
+  const bool is_new_period = adjustment_count_++ % layout_.get_partition_count() == 0;
+  if (is_new_period) period_counts_ = {};
   for (const Heap heap : kHeaps) {
+    period_counts_[heap] += allocated_counts[heap];
     const uint32_t min_size = min_batch_sizes_[heap];
     const uint32_t factor = is_nearly_full_[heap] ? 1 : layout_.get_geometry().workers_per_host;
-    batch_sizes_[heap] =
-        std::clamp(std::max(4 * allocated_counts[heap], batch_sizes_[heap] * 15 / 16), min_size,
-                   std::min(factor * min_size, kMaxBatchSizes[heap]));
+    const uint32_t old_size = is_new_period ? batch_sizes_[heap] * 15 / 16 : batch_sizes_[heap];
+    batch_sizes_[heap] = std::clamp(std::max(4 * period_counts_[heap], old_size), min_size,
+                                    std::min(factor * min_size, kMaxBatchSizes[heap]));
   }
   if (has_surplus(kBackgroundSlotMargin)) TRY(return_units(batch_sizes_, kAllHeaps));
+  const auto needs_refill = [&](Heap heap) {
+    return allocated_counts[heap] > 0 && !is_nearly_full_[heap] &&
+           2 * count_available_units(heap) < batch_sizes_[heap];
+  };
+  if (std::ranges::any_of(kHeaps, needs_refill)) TRY(refill_low_heaps());
   for (const Heap heap : kHeaps) {
-    if (allocated_counts[heap] > 0 && !is_nearly_full_[heap] &&
-        2 * count_available_units(heap) < batch_sizes_[heap]) {
+    if (needs_refill(heap)) {
       const bool skipped_full_scan = std::exchange(owner_.skips_full_scan_, true);
       const Result<void> result = refill(heap, 1);
       owner_.skips_full_scan_ = skipped_full_scan;

@@ -90,6 +90,14 @@ class PartitionAllocator {
  private:
   friend class Allocator;
 
+  // Consecutive bitmap words, from which the reservation should get `required_count` units.
+  struct BitmapProbe {
+    Heap heap{};
+    uint32_t required_count = 0;
+    uint64_t first_index = 0;
+    std::vector<Word> words;
+  };
+
   // Allocator describes most of these.
   Result<void> take_over();
   Result<void> load_reservation();
@@ -102,7 +110,7 @@ class PartitionAllocator {
   // Returns false if the attempt has not changed the reservation.
   Result<bool> stage_reservation();
   void end_attempt(bool is_committed);
-  Result<void> refill_missing_units() { return refill(exhausted_heap_, missing_unit_count_); }
+  Result<void> refill_missing_units();
   Result<void> adjust_reservation();
   bool has_returnable_units(const HeapSet& heaps) const {
     return !select_surplus({}, heaps).empty();
@@ -123,6 +131,11 @@ class PartitionAllocator {
   }
   void prefetch_usage_words(Heap first_heap, uint32_t count);
   Result<void> refill(Heap heap, uint32_t missing_count);
+  bool is_running_low(Heap heap) const;
+  Result<void> refill_low_heaps();
+  BitmapProbe make_probe(Heap heap, uint32_t required_count, uint64_t word_count) const;
+  Result<uint64_t> take_loaded_units(const BitmapProbe& probe);
+  Result<void> take_from_probes(std::span<BitmapProbe> probes);
   Result<void> take_from_bitmap(Heap heap, uint32_t required_count, uint64_t word_count);
   Result<void> return_units(const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps);
   std::vector<std::pair<uint32_t, uint32_t>> select_surplus(const PerHeap<uint32_t>& kept_counts,
@@ -137,6 +150,8 @@ class PartitionAllocator {
   PerHeap<uint32_t> min_batch_sizes_;
   PerHeap<uint32_t> batch_sizes_;
   PerHeap<uint32_t> allocated_counts_;  // Since adjust_reservation().
+  PerHeap<uint32_t> period_counts_;     // The same for its current period.
+  uint32_t adjustment_count_ = 0;
   PerHeap<uint32_t> expected_counts_;
 
   // `words_` mirrors the reservation words in the pool, which only this worker changes. `values_`

@@ -32,10 +32,12 @@ Result<void> sweep_slot(WorkerSet& workers, WorkerSlot& slot, const std::stop_to
   if (is_surplus || slot.is_recalled || !slot.is_usable) return workers.remove_worker(slot);
   if (!worker.allocator) return {};
   const bool is_idle = slot.commit_count == worker.connection.get_count(Counter::kCommits);
-  if (is_idle && (!slot.has_returned_space || worker.txn.has_abandoned_commit())) {
+  // Returning and refilling a reservation takes about four round trips in each partition.
+  const uint32_t min_count = std::max(worker.txn.get_layout().get_partition_count() / 2, 1U);
+  const uint32_t count = is_idle ? slot.sweep_count_since_commit + 1 : 0;
+  if (count == min_count || (is_idle && worker.txn.has_abandoned_commit()))
     TRY(WorkerSet::return_space(worker));
-  }
-  slot.has_returned_space = is_idle;
+  slot.sweep_count_since_commit = count;
   slot.commit_count = worker.connection.get_count(Counter::kCommits);
   return {};
 }

@@ -44,7 +44,8 @@ class WorkerPool {
   std::optional<WorkerLease> try_borrow_worker(size_t index, const std::stop_token& stop_token);
   // Calls Allocator::adjust_reservation() for each writer that is not in use.
   Result<void> adjust_reservations(const std::stop_token& stop_token);
-  // One sweep. Returns the space of writers that have not committed since the previous one, and
+  // One sweep. Returns the space of writers that have not committed since the previous one (in a
+  // partitioned pool, for one sweep per two partitions), and
   // removes readers and borrowed writers after ten idle sweeps.
   Result<void> release_idle_workers(const std::stop_token& stop_token);
   // Advances `position` past the slots that are free. Returns true if it reaches the end.

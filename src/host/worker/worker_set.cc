@@ -45,8 +45,8 @@ void WorkerSet::replace_worker(WorkerSlot& slot, std::unique_ptr<Worker> worker)
     removed_counts_[index] += slot.worker->connection.get_count(static_cast<Counter>(index));
   }
   slot.worker.swap(worker);
-  slot.is_recalled = slot.is_usable = slot.has_returned_space = false;
-  slot.commit_count = slot.idle_sweep_count = 0;
+  slot.is_recalled = slot.is_usable = false;
+  slot.commit_count = slot.idle_sweep_count = slot.sweep_count_since_commit = 0;
 }
 
 void WorkerSet::add_reader(WorkerSlot& empty_slot) {

@@ -18,8 +18,8 @@ struct alignas(kCacheLineSize) WorkerSlot {
   bool is_usable = false;
   std::atomic<bool> is_recalled = false;  // A host has joined in the borrowed writer's record.
   uint32_t idle_sweep_count = 0;
-  uint64_t commit_count = 0;  // At the previous sweep.
-  bool has_returned_space = false;
+  uint64_t commit_count = 0;              // At the previous sweep.
+  uint32_t sweep_count_since_commit = 0;  // The commits of return_space() do not count.
 };
 
 class WorkerSet {
