@@ -36,6 +36,16 @@ The required count fell from 2,562 to 2,352 because the test takes 7/8 of the he
 I had wanted the invariant "no name is ever inserted into the home", since an absence there is then permanent. Giving it up costs little. An insertion into the home also writes
 the bucket version in the hashed partition, so it is a commit across two partitions, and two insertions of one name always share a word.
 
+## What an independent test found
+
+| Find, with 16 partitions | Cause | Fix |
+|---|---|---|
+| 256 directories that grow evenly got ENOSPC at 38% of the records | A subdirectory left its parent's partition only for one that was emptier by 1/16, and directories of up to 16 names never overflow. Their names take eight times their own entries | It also leaves for one with fewer entries by 1/64 |
+| Names with a common stem of 24 letters got ENOSPC at 22% | The stem alone selects the partition, so that a digest stays with its temporary names | An overflowed directory hashes whole names |
+| A directory that had filled its partition before the activation of level 1 stays full | Overflowing needs a record and a line in the home too | None: removing a few files helps |
+
+Long names take a block each, so overfull blocks make their directory overflow too. Without that, one directory held 86.5% of the bytes in a test that requires 87.5%.
+
 ## Cost
 
 A miss in an overflowed directory takes three round trips instead of one, and a hit two or three. Both still need the home's server. That is the price of a directory that

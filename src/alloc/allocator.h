@@ -54,6 +54,9 @@ class Allocator {
     return overflow_partition_ ? balance_.has_fewer_entries(alternative, preferred)
                                : has_excess_entries(preferred) && !has_excess_entries(alternative);
   }
+  bool has_excess_blocks(PartitionIndex partition) const {
+    return balance_.select_block_partition(partition) != partition;
+  }
   bool has_excess_entries(PartitionIndex partition) const {
     return balance_.has_excess_entries(partition);
   }

@@ -34,13 +34,13 @@ double compute_table_fullness(const Layout& layout, const PerHeap<Usage>& usage)
                           layout.get_partition_bucket_count() * kSlotsPerBucket);
 }
 
+}  // namespace
+
 double compute_entry_fullness(const Layout& layout, const PerHeap<Usage>& usage) {
   return std::max(
       {compute_heap_fullness(usage[Heap::kRecord]), compute_heap_fullness(usage[Heap::kLine]),
        compute_heap_fullness(usage[Heap::kPage]), compute_table_fullness(layout, usage)});
 }
-
-}  // namespace
 
 double compute_fullness(const Layout& layout, const PerHeap<Usage>& usage) {
   return std::max(compute_entry_fullness(layout, usage), compute_heap_fullness(usage[Heap::kData]));

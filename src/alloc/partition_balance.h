@@ -13,6 +13,8 @@ inline constexpr uint64_t kHeadroomDivisor = 16;
 
 using PartitionUsages = std::vector<PerHeap<Usage>>;
 
+// The greatest fraction in use of the table, or of a heap other than the data heap.
+double compute_entry_fullness(const Layout& layout, const PerHeap<Usage>& usage);
 // The greatest fraction in use of any heap, or of the table.
 double compute_fullness(const Layout& layout, const PerHeap<Usage>& usage);
 

@@ -69,6 +69,22 @@ TEST_F(DirectoryOverflowTest, EmptyFilesFillTheRecordsOfAllPartitions) {
   }
 }
 
+TEST_F(DirectoryOverflowTest, NamesWithOneStemUseAllPartitions) {
+  for (uint64_t index = 0; 2 * index < kPartitionCount * kRecordCount * 3 / 4; ++index)
+    REQUIRE(create_file(get_first(), fmt::format("{:024}.{}", 0, index)));
+}
+
+TEST_F(DirectoryOverflowTest, SmallDirectoriesThatGrowEvenlyUseAllPartitions) {
+  constexpr uint64_t kDirectoryCount = 100;
+  std::vector<InodeNumber> directories;
+  while (directories.size() < kDirectoryCount)
+    directories.push_back(make_directory(directory_, std::to_string(directories.size())));
+  for (uint64_t index = 0; 2 * index < kPartitionCount * kRecordCount / 2; ++index) {
+    REQUIRE(get_first().publish_file({}, directories[index % kDirectoryCount],
+                                     std::to_string(index), 0644, {}));
+  }
+}
+
 TEST_F(DirectoryOverflowTest, NamesInBothPartitionsStayUnique) {
   files_["early"] = REQUIRE(create_file(get_second(), "early"));
   expect_files(get_second());  // The second host has cached the local directory.

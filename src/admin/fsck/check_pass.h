@@ -19,6 +19,7 @@
 #include "admin/fsck/structure_loader.h"
 #include "format/checksums.h"
 #include "format/image_record.h"
+#include "fs/directory/placement.h"
 #include "image/image_reader.h"
 #include "overlay/key_hash.h"
 
@@ -113,7 +114,7 @@ class CheckPass {
   struct NameSummary {
     NameRecord record;
     RecordReference reference;
-    uint64_t name_hash = 0;  // Only in a partitioned pool.
+    NameHash name_hash;  // Only in a partitioned pool.
 
     uint64_t get_position() const {
       return uint64_t{record.listing_page} * kWordsPerPage + record.listing_slot;

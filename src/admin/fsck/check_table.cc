@@ -166,8 +166,9 @@ Result<void> CheckPass::account_entry(SlotIndex slot, const Word& word,
 
 Result<void> CheckPass::account_name(const DecodedName& name, RecordReference reference) {
   const NameRecord& record = name.record;
-  names_.push_back({record, reference,
-                    layout_.is_partitioned() ? hash_name(layout_, record.parent, name.name) : 0});
+  names_.push_back(
+      {record, reference,
+       layout_.is_partitioned() ? hash_name(layout_, record.parent, name.name) : NameHash{}});
   ++inodes_[record.parent].name_record_count;
   const auto count_name = [&](InodeNumber inode, uint32_t type, int count) {
     if (has_inode_summary(inode, type) && get_image_index(inode) == 0)

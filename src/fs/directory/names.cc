@@ -103,12 +103,18 @@ Result<void> log_name_removal(Context& context, const DirectoryShard& shard, con
 
 // True for some of the insertions into a local directory whose partition is overfull.
 Result<bool> should_check_overflow(Context& context, const DirectoryShard& shard,
-                                   PartitionIndex partition) {
+                                   const Name& name) {
   constexpr int64_t kCheckPeriod = 8;
   if (!context.layout.is_partitioned() || shard.subdirectory_count_word) return false;
   if (context.layout.places_inodes_at_random())
     return context.worker.connection.generate_random() % kCheckPeriod == 0;
-  if (!context.get_allocator().has_excess_entries(partition)) return false;
+  const Allocator& allocator = context.get_allocator();
+  const bool takes_block =
+      Allocator::get_record_heap(sizeof(NameRecord) + name.entry_name.size()) == Heap::kData;
+  if (!allocator.has_excess_entries(name.partition) &&
+      !(takes_block && allocator.has_excess_blocks(name.partition))) {
+    return false;
+  }
   const uint64_t counts =
       TRY(context.txn.load(get_shard_word(context.layout, shard.line, kShardEntryCountWord)));
   return ShardCounts::decode(counts).record_count % kCheckPeriod == 0;
@@ -136,7 +142,7 @@ Result<void> store_name(Context& context, const DirectoryShard& shard, Name& nam
     TRY(log_name_removal(context, shard, name));
   } else {
     name.listing_position = TRY(allocate_listing_slot(context, shard));
-    if (TRY(should_check_overflow(context, shard, name.partition)))
+    if (TRY(should_check_overflow(context, shard, name)))
       context.effects.growing_directory = name.directory;
   }
   return write_name_record(context, shard, name);

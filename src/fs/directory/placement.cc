@@ -16,6 +16,9 @@ constexpr size_t kMinDigestLength = 24;
 
 // A subdirectory leaves its parent's partition if that is fuller than another by this fraction.
 constexpr double kMaxFullnessDifference = 1.0 / 16;
+// The same for its entries. A directory overflows only after 16 names, which take eight times its
+// own two entries. So the names of small directories add at most an eighth of the capacity.
+constexpr double kMaxEntryDifference = 1.0 / 64;
 
 bool is_letter_or_digit(char character) {
   return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'z') ||
@@ -24,29 +27,33 @@ bool is_letter_or_digit(char character) {
 
 }  // namespace
 
-uint64_t hash_name(const Layout& layout, InodeNumber directory, std::string_view name) {
-  const uint64_t seed = layout.get_geometry().hash_seed ^ to_integer(directory);
-  const std::string_view stem = name.substr(0, name.find('.'));
+NameHash hash_name(const Layout& layout, InodeNumber directory, std::string_view name) {
+  const auto hash_text = [&](std::string_view text) {
+    return XXH3_64bits_withSeed(text.data(), text.size(),
+                                layout.get_geometry().hash_seed ^ to_integer(directory)) >>
+           32;
+  };
   // The 256 subdirectories of a cache's fan-out go round-robin, which is more even than a hash.
-  uint8_t value = 0;
-  if (name.size() == 2 && std::from_chars(name.begin(), name.end(), value, 16).ptr == name.end()) {
-    name = {};
-  } else {
-    value = 0;
-    if (stem.size() >= kMinDigestLength && std::ranges::all_of(stem, is_letter_or_digit))
-      name = stem;
+  if (uint8_t value = 0;
+      name.size() == 2 && std::from_chars(name.begin(), name.end(), value, 16).ptr == name.end()) {
+    return {hash_text({}) + value, hash_text({}) + value};
   }
-  return (XXH3_64bits_withSeed(name.data(), name.size(), seed) >> 32) + value;
+  const uint64_t hash = hash_text(name);
+  const std::string_view stem = name.substr(0, name.find('.'));
+  const bool has_digest = stem.size() >= kMinDigestLength && stem.size() < name.size() &&
+                          std::ranges::all_of(stem, is_letter_or_digit);
+  return {has_digest ? hash_text(stem) : hash, hash};
 }
 
 PartitionIndex select_name_partition(const Layout& layout, const InodeRecord& directory,
-                                     uint64_t name_hash) {
+                                     const NameHash& hash) {
   const PartitionIndex home = layout.get_home_partition(directory.number);
   if (!directory.is_distributed()) return home;
   const uint64_t count = layout.get_partition_count();
-  const auto partition = PartitionIndex(name_hash % count);
-  if (partition != home || !directory.has_overflowed()) return partition;
-  return PartitionIndex((to_integer(home) + 1 + name_hash / count % (count - 1)) % count);
+  if (!directory.has_overflowed()) return PartitionIndex(hash.of_stem % count);
+  if (const auto partition = PartitionIndex(hash.of_name % count); partition != home)
+    return partition;
+  return PartitionIndex((to_integer(home) + 1 + hash.of_name / count % (count - 1)) % count);
 }
 
 Result<Inode> load_parent(Context& context, InodeNumber directory, std::string_view name) {
@@ -104,8 +111,14 @@ Result<PartitionIndex> choose_subdirectory_partition(Context& context, const Ino
     partitions.insert(PartitionIndex((to_integer(own) + 1 + bits % (count - 1)) % count));
   const auto usages = TRY(load_partition_usage(context.worker.connection, partitions));
   std::vector<std::pair<double, PartitionIndex>> choices;
+  const auto later_partitions = partitions - PartitionSet::make_range(to_integer(own));
+  const PerHeap<Usage>& own_usage = usages[usages.size() - later_partitions.size()];
+  const bool has_excess_entries = std::ranges::any_of(usages, [&](const PerHeap<Usage>& usage) {
+    return compute_entry_fullness(context.layout, own_usage) >
+           compute_entry_fullness(context.layout, usage) + kMaxEntryDifference;
+  });
   for (const PartitionIndex partition : partitions) {
-    const double penalty = partition == own ? 0 : kMaxFullnessDifference;
+    const double penalty = partition == own || has_excess_entries ? 0 : kMaxFullnessDifference;
     choices.emplace_back(compute_fullness(context.layout, usages[choices.size()]) + penalty,
                          partition);
   }

@@ -6,16 +6,19 @@
 namespace poolfs {
 
 // The next three functions are part of the format.
-uint64_t hash_name(const Layout& layout, InodeNumber directory, std::string_view name);
+struct NameHash {
+  uint64_t of_stem = 0;  // Equal for a digest and its temporary names.
+  uint64_t of_name = 0;
+};
+NameHash hash_name(const Layout& layout, InodeNumber directory, std::string_view name);
 // The partition of `name` if `directory` is distributed, and has not overflowed.
 inline PartitionIndex hash_name_to_partition(const Layout& layout, InodeNumber directory,
                                              std::string_view name) {
-  return PartitionIndex(hash_name(layout, directory, name) % layout.get_partition_count());
+  return PartitionIndex(hash_name(layout, directory, name).of_stem % layout.get_partition_count());
 }
-// The partition of a name with `name_hash`. In an overflowed directory that is never the home,
-// which is every name's alternative.
+// In an overflowed directory the result is never the home, which is every name's alternative.
 PartitionIndex select_name_partition(const Layout& layout, const InodeRecord& directory,
-                                     uint64_t name_hash);
+                                     const NameHash& hash);
 
 inline PartitionIndex get_name_partition(const Layout& layout, const Inode& directory,
                                          std::string_view name) {
