@@ -46,7 +46,7 @@ so that the hard wait, which holds the replica's mutex and looks like silence, i
 
 Holding all output until all earlier stores are durable is trivially right, but a miss would wait, and the two replicas would flush one after the other. The exceptions are:
 
-- **Effects go to the backup before the primary's flush.** The backup can then be ahead after a power loss, which SIGKILL never caused. It is harmless: a restart always compares the files, and those effects were not confirmed.
+- **Effects go to the backup before the primary's flush.** The backup can then be ahead after a power loss, which SIGKILL never caused. It is harmless: a restart always compares the files, and those effects were not confirmed. The file with [more batches](bug-restored-durable-primary-overwrites-backup.md) is kept.
 - **A read waits only if it overlaps a volatile write.** An unchanged word is not logged, and neither is the unchanged tag of a raised word.
 - **Such a read must name a durable batch count.** Otherwise the host takes the recovered pool for an older copy, and stops for good. The log keeps the count of its last durable group.
 - **The replica record is flushed under the mutex.** Roles change rarely, and then no ticket, claim or status needs a rule of its own.
@@ -70,7 +70,7 @@ identity equals, so earlier releases refuse a file that needs its log, and `fsck
 ### The start file
 
 A replica recreates `.NAME.start` at each start, and records its birth time. A power loss between those steps would look like a restored file, and wait for an operator.
-Renaming a new file over it changes the ctime, which stands in for a missing birth time. So a durable server alternates between two names.
+Renaming a new file over it changes the ctime, which stands in for a missing birth time. So a durable server uses a second name while it replaces the file. Its first version [alternated](bug-rollback-of-durable-pair-needs-promote.md) between the two.
 
 ### Catch-ups compare page sums
 

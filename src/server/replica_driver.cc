@@ -101,8 +101,9 @@ ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const To
 ReplicaDriver::~ReplicaDriver() {
   close_links();
   if (!page_sums_) return;
-  if (const Result<void> result = page_sums_->sync_files(); !result)
-    spdlog::warn("{}", describe_error(result.error()));
+  const Result<void> result = page_sums_->sync_files().and_then(
+      [this] { return has_disk_failed() ? Result<void>() : page_sums_->invalidate_copies(); });
+  if (!result) spdlog::warn("{}", describe_error(result.error()));
 }
 
 Result<void> ReplicaDriver::mark_file_replicated() {

@@ -76,7 +76,7 @@ class DurablePool:
     """Needs a network and a mount namespace of its own."""
 
     def __init__(self, binary, layout, seed, pool_size="96M"):
-        self.binary, self.layout, self.clients = binary, layout, []
+        self.binary, self.layout, self.clients, self.mounts = binary, layout, [], []
         self.directory = tempfile.mkdtemp(prefix="durability-", dir="/dev/shm")
         disk_count = LAYOUTS.index(layout) + 1
         self.disks = [VolatileDisk(f"{self.directory}/disk{index}", DISK_SIZE, seed + index)
@@ -90,6 +90,9 @@ class DurablePool:
 
     def get_path(self, index):
         return self.disks[index].directory + "/pool"
+
+    def get_log_path(self, index):
+        return self.disks[index].directory + "/.pool.log"
 
     def run_command(self, *arguments):
         return subprocess.run([self.binary, *arguments], capture_output=True, text=True,
@@ -131,6 +134,11 @@ class DurablePool:
     def fetch_status(self):
         return json.loads(self.run_command("status", "--json", self.url).stdout or "{}")
 
+    def find_replica(self, role):
+        replicas = self.fetch_status()["members"][0]["replicas"]
+        address = next(item["address"] for item in replicas if item["role"] == role)
+        return self.addresses.index(address)
+
     def wait_for_redundancy(self):
         def is_redundant():
             assert all(server.poll() is None for server in self.servers), "a server has exited"
@@ -142,7 +150,8 @@ class DurablePool:
 
     def mount_pool(self, *arguments):
         mount_point = tempfile.mkdtemp(prefix="mount-", dir=self.directory)
-        self.start_process("mount", "mount", "--foreground", *arguments, mount_point)
+        self.mounts.append(
+            self.start_process("mount", "mount", "--foreground", *arguments, mount_point))
         wait_until(lambda: os.path.ismount(mount_point), "the mount")
         return mount_point
 

@@ -1,6 +1,7 @@
 #include "pool/durable/log_file.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "pool/durable/log_recovery.h"
@@ -62,6 +63,27 @@ Result<DurableFiles> create_durable_files(const MappedPool& pool, uint64_t capac
   }
   TRY(sync_directory_of(path));
   return attach_pool_files(pool, std::move(log), has_page_sums);
+}
+
+Result<std::function<Result<void>()>> make_log_check(const MappedPool& pool) {
+  const std::filesystem::path path = TRY(get_side_file_path(pool, kLogSuffix));
+  // The directory may be renamed while its pool is served.
+  const auto directory = std::make_shared<FileDescriptor>(
+      open(path.parent_path().c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!directory->is_valid()) return make_system_error(path.parent_path().string());
+  // A query of the timestamps would make the next write update the inode.
+  const auto load_inode_and_size =
+      [directory, name = path.filename().string()]() -> Result<std::pair<uint64_t, uint64_t>> {
+    struct statx status {};
+    if (statx(directory->get(), name.c_str(), 0, STATX_INO | STATX_SIZE, &status) != 0)
+      return make_system_error(fmt::format("cannot find its log {}", name));
+    return std::pair<uint64_t, uint64_t>(status.stx_ino, status.stx_size);
+  };
+  const auto expected = TRY(load_inode_and_size());
+  return [=]() -> Result<void> {
+    if (TRY(load_inode_and_size()) == expected) return {};
+    return make_error(ENOENT, "its log {} was replaced or truncated", path.filename().string());
+  };
 }
 
 Result<void> recover_pool_file(const MappedPool& pool) {

@@ -102,19 +102,29 @@ Result<void> PageSumsFile::confirm_replica() {
   return remove_start_file(get_second_start_path());
 }
 
+// Earlier releases know only `start_path_`.
+Result<void> PageSumsFile::replace_start_file_durably() {
+  const auto switch_start_file = [this](const std::string& path) -> Result<void> {
+    TRY(create_start_file(path));
+    TRY(sync_directory_of(path));
+    return sync_files();
+  };
+  const std::string second_path = get_second_start_path();
+  if (load_birth_time(start_path_) == mapping_[kStartTime]) TRY(switch_start_file(second_path));
+  TRY(switch_start_file(start_path_));
+  return remove_start_file(second_path);
+}
+
 Result<void> PageSumsFile::confirm_replica_durably() {
   if (is_confirmed_durably_) return {};
-  std::string old_path = get_second_start_path();
-  std::string new_path = start_path_;
-  if (load_birth_time(new_path) == mapping_[kStartTime]) std::swap(old_path, new_path);
-  TRY(create_start_file(new_path));
-  TRY(sync_directory_of(new_path));
-  TRY(sync_files());
-  TRY(remove_start_file(old_path));
-  TRY(sync_directory_of(old_path));
+  TRY(replace_start_file_durably());
   is_replica_restored_ = false;
   is_confirmed_durably_ = true;
   return {};
+}
+
+Result<void> PageSumsFile::invalidate_copies() {
+  return is_confirmed_durably_ ? replace_start_file_durably() : Result<void>();
 }
 
 Result<void> PageSumsFile::sync_files() const {

@@ -5,8 +5,9 @@
 // Before a process changes the replica's content, it creates the empty *start file* `.NAME.start`
 // anew, and records its birth time and the replica's generation in the sums file. An older copy of
 // the replica has a lower generation, and an older copy of the sums file has another birth time.
-// A durable server alternates between that name and `.NAME.start2`, so that a power loss leaves the
-// start file that the header names.
+// While a durable server replaces the start file, the header names `.NAME.start2`, so that a power
+// loss leaves the file that the header names. That server also replaces the start file when it
+// stops, since a copy from during its run is otherwise a valid replica.
 #pragma once
 
 #include "pool/mapped/mapped_pool.h"
@@ -43,6 +44,9 @@ class PageSumsFile {
   Result<void> confirm_replica();
   // The same for a durable server. Later calls do nothing.
   Result<void> confirm_replica_durably();
+  // For a server that stops. Makes each earlier copy of a durably confirmed replica count as
+  // restored, and does nothing otherwise.
+  Result<void> invalidate_copies();
   // Also rewrites the header, so that damage during this run does not count as a restore.
   Result<void> sync_files() const;
 
@@ -54,6 +58,7 @@ class PageSumsFile {
   bool has_matching_header() const;
   // Also sets `confirmed_header_`.
   Result<void> create_start_file(const std::string& path);
+  Result<void> replace_start_file_durably();
 
   const MappedPool& replica_;
   const FileDescriptor file_;

@@ -22,10 +22,14 @@ Result<FileDescriptor> open_side_file(const MappedPool& pool, const std::string&
     return make_system_error(path);
   }
   // Any user can create a file in /dev/shm or /var/tmp.
+  // A log may have the only copy of confirmed changes, so no message asks for a removal.
   if (!S_ISREG(status.st_mode) || status.st_nlink != 1 ||
       (status.st_uid != geteuid() && status.st_uid != pool_status.st_uid)) {
-    return make_error(EPERM, "{}: is not a regular file of this user with one link; remove it",
-                      path);
+    return make_error(EPERM,
+                      "{}: is not a regular file of this user with one link (owner {}, {} links); "
+                      "if it belongs to this pool, replace it by a copy that this user makes, and "
+                      "otherwise move it away",
+                      path, status.st_uid, status.st_nlink);
   }
   return file;
 }

@@ -94,6 +94,8 @@ struct ReplicaStatusFields {
   uint64_t table_version = 0;      // Of the machine table that this replica follows.
   uint64_t is_leaving = 0;  // That table does not have this replica, or has it as a move's source.
   uint64_t is_durable = 0;  // See docs/durability.md.
+  // Of a complete file of kUnassigned: 1 more than the latest position of its batch history.
+  uint64_t history_end = 0;  // 0 is unknown.
 
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
   // It neither serves nor receives a log.

@@ -46,6 +46,30 @@ Result<void> RedoLog::attach_log() {
 
 Result<void> RedoLog::close_log() {
   const std::scoped_lock lock(checkpoint_mutex_);
+  const Result<void> result = write_last_checkpoint();
+  return result || result.error().code != ENOENT ? result : write_image_without_log();
+}
+
+// The memory is between two changes, which is a state that SIGKILL could leave.
+Result<void> RedoLog::write_image_without_log() {
+  TRY(check_image());
+  const std::scoped_lock lock(mutex_);
+  if (checkpoint_) dirty_pages_.insert(checkpoint_->pages.begin(), checkpoint_->pages.end());
+  // If this is interrupted and the log is put back, the recovery refuses that log as too old.
+  const uint64_t end_position = open_position_ + kLogBlockSize;
+  TRY(files_.write_trailer(end_position));
+  TRY(files_.sync_content());
+  for (const uint64_t page : dirty_pages_) {
+    LogBlock block;
+    const std::span<const std::byte> content = get_content(page * kLogBlockSize, kLogBlockSize);
+    copy_bytes(content, block.bytes);
+    TRY(check_memory());
+    TRY(files_.write_content(page * kLogBlockSize, std::span(block.bytes).first(content.size())));
+  }
+  return files_.detach_log(end_position);
+}
+
+Result<void> RedoLog::write_last_checkpoint() {
   while (checkpoint_) TRY(run_checkpoint_step());
   do {
     TRY(run_checkpoint_step());
@@ -60,22 +84,26 @@ Result<bool> RedoLog::continue_checkpoint() {
   return true;
 }
 
-Result<void> RedoLog::check_image() {
+Result<void> RedoLog::check_files() {
   const std::scoped_lock lock(checkpoint_mutex_);
-  const Result<void> result = compare_flag();
+  TRY(get_failure());
+  const Result<void> result = check_image().and_then(options_.check_log);
   return result ? result : record_failure(result.error());
 }
 
-Result<void> RedoLog::compare_flag() const {
-  TRY(get_failure());
-  const Result<Word> flag = files_.read_flag();
+// Any truncation removes the trailer.
+Result<void> RedoLog::check_image() const {
+  const Result<Word> flag =
+      files_.read_trailer_position().and_then([this](uint64_t) { return files_.read_flag(); });
   if (flag == make_dirty_flag(tail_ / kLogBlockSize, log_id_)) return {};
-  if (!flag && flag.error().code != ENODATA) return tl::make_unexpected(flag.error());
+  if (!flag && flag.error().code != ENODATA && flag.error().code != EUCLEAN)
+    return tl::make_unexpected(flag.error());
   return make_error(ESTALE, "the file was overwritten or truncated while it was served");
 }
 
 Result<void> RedoLog::run_checkpoint_step() {
-  const Result<void> result = compare_flag().and_then([this] {
+  TRY(get_failure());
+  const Result<void> result = check_image().and_then([this] {
     if (!checkpoint_) return begin_checkpoint();
     return checkpoint_->written_count < checkpoint_->pages.size() ? write_slice()
                                                                   : finish_checkpoint();
@@ -109,6 +137,7 @@ Result<void> RedoLog::write_slice() {
   TRY(check_memory());
   // Invariants 2 and 3 of the files.
   TRY(flush_changes());
+  TRY(check_image());  // The trailer would extend a file that was truncated during the flush.
   TRY(files_.write_trailer(durable_position_));
   Result<void> result;
   visit_runs(pages, [&](size_t index, size_t count) {
@@ -155,7 +184,7 @@ void RedoLog::release_clean_pages() {
         std::back_inserter(clean_pages), [this](uint64_t page) {
           return page * kLogBlockSize < kSumsAddress && !dirty_pages_.contains(page);
         });
-    // After a failure, changes no longer mark their pages.
+    // After a failure, the image may have been overwritten.
     if (has_failed_) return;
     visit_runs(clean_pages, [&](size_t index, size_t count) {
       options_.release_pages(

@@ -53,7 +53,7 @@ Result<std::unique_ptr<DurableFile>> DurableFile::start(MappedPool& pool,
   paged_regions = align_regions(paged_regions);
   TRY(pool.make_mapping_private(paged_regions));
   auto file = std::make_unique<DurableFile>(pool, std::move(paged_regions), page_sums,
-                                            std::move(files), capacity);
+                                            std::move(files), capacity, TRY(make_log_check(pool)));
   TRY(file->log_.attach_log());
   file->flusher_ = std::jthread(std::bind_front(&DurableFile::run_flusher, file.get()));
   file->checkpointer_ = std::jthread(std::bind_front(&DurableFile::run_checkpointer, file.get()));
@@ -61,7 +61,8 @@ Result<std::unique_ptr<DurableFile>> DurableFile::start(MappedPool& pool,
 }
 
 DurableFile::DurableFile(const MappedPool& pool, std::vector<Region> paged_regions,
-                         std::span<const uint64_t> page_sums, DurableFiles files, uint64_t capacity)
+                         std::span<const uint64_t> page_sums, DurableFiles files, uint64_t capacity,
+                         std::function<Result<void>()> check_log)
     : location_(pool.get_location()),
       page_sums_(page_sums.begin(), page_sums.end()),
       log_(std::move(files), pool.get_memory(), page_sums_,
@@ -74,7 +75,8 @@ DurableFile::DurableFile(const MappedPool& pool, std::vector<Region> paged_regio
                 [this](const Error& error) {
                   spdlog::error("{}: confirms no more requests: {}", location_,
                                 describe_error(error));
-                }}),
+                },
+            .check_log = std::move(check_log)}),
       loader_(pool.get_memory(), std::move(paged_regions),
               [this](const Error& error) { log_.record_failure(error); }) {}
 
@@ -96,7 +98,7 @@ void DurableFile::run_flusher(const std::stop_token& stop_token) {
 
 void DurableFile::run_checkpointer(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "checkpointer");
-  while (!stop_token.stop_requested() && log_.check_image()) {
+  while (!stop_token.stop_requested() && log_.check_files()) {
     if (log_.continue_checkpoint() == false) checkpoint_signal_.wait_for_signal(stop_token);
   }
 }

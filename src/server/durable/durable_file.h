@@ -20,7 +20,8 @@ class DurableFile {
                                                     std::span<const uint64_t> page_sums = {});
 
   DurableFile(const MappedPool& pool, std::vector<Region> paged_regions,
-              std::span<const uint64_t> page_sums, DurableFiles files, uint64_t capacity);
+              std::span<const uint64_t> page_sums, DurableFiles files, uint64_t capacity,
+              std::function<Result<void>()> check_log);
   DurableFile(const DurableFile&) = delete;
   DurableFile& operator=(const DurableFile&) = delete;
   // Leaves a file that needs no log, unless the disk has failed.

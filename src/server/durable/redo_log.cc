@@ -98,6 +98,10 @@ void RedoLog::append_entry(EntryHeader entry) {
   appended_position_ = open_position_ + 1;
   if (entry.address < kSumsAddress)
     writes_.add_write({PoolOffset{entry.address}, entry.size}, appended_position_);
+  mark_dirty_pages(entry);
+}
+
+void RedoLog::mark_dirty_pages(EntryHeader entry) {
   for (uint64_t page = entry.address / kLogBlockSize;
        page * kLogBlockSize < entry.address + entry.size; ++page) {
     dirty_pages_.insert(page);
@@ -107,7 +111,9 @@ void RedoLog::append_entry(EntryHeader entry) {
 void RedoLog::end_change() {
   std::unique_lock lock(mutex_, std::adopt_lock);
   if (--change_depth_ != 0) return;
-  if (has_failed_) changed_regions_.clear();
+  if (has_failed_) {
+    for (const auto& changed : std::exchange(changed_regions_, {})) mark_dirty_pages(changed.entry);
+  }
   const bool was_empty = open_size_ == 0;
   const bool was_checkpoint_due = is_checkpoint_due();
   for (auto [entry, old_word] : changed_regions_) {
@@ -159,6 +165,7 @@ Result<void> RedoLog::flush_through(uint64_t position) {
 Result<void> RedoLog::write_group(std::span<std::byte> blocks, const GroupHeader& group) {
   if (group.position + blocks.size() > tail_ + options_.capacity)
     return make_error(EFBIG, "a group of {} bytes exceeds the space in the log", group.size);
+  TRY(options_.check_log());
   copy_bytes(get_bytes(group), blocks);
   copy_bytes(get_bytes(compute_group_checksum(blocks.first(group.size), options_.random_value)),
              blocks);

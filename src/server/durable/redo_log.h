@@ -8,7 +8,7 @@
 // 2. A change is appended only if the ring has space for it. A checkpoint can therefore always
 //    flush the changes that its copies of pages contain.
 // 3. A page that differs from the image is in `dirty_pages_`, or belongs to the checkpoint.
-// 4. After a failure, nothing more becomes durable.
+// 4. After a failure, nothing more is reported as durable.
 #pragma once
 
 #include <atomic>
@@ -39,6 +39,8 @@ struct RedoLogOptions {
   // The image has the content of these pages, and no change is running.
   std::function<void(Region)> release_pages{};
   std::function<void(const Error&)> report_failure{};
+  // Fails with ENOENT if a recovery would not find the log. Precedes the write of each group.
+  std::function<Result<void>()> check_log = [] { return Result<void>(); };
 };
 
 // What the reply to a batch depends on.
@@ -57,15 +59,16 @@ class RedoLog final : public ChangeLog {
   // Must precede every other call. The memory and the page sums equal the files. Makes the image
   // depend on the log.
   Result<void> attach_log();
-  // No change may follow. Writes all changes to the image, and detaches the log.
+  // No change may follow. Writes all changes to the image, and detaches the log. It also does
+  // that after a failure of `check_log`, since only the memory then has the confirmed changes.
   Result<void> close_log();
 
   Result<void> flush_changes() override;
   void save_page_sums() override;
   // Performs a bounded part of a checkpoint. Returns false if none is due or running.
   Result<bool> continue_checkpoint();
-  // Fails with ESTALE if another program has overwritten the image.
-  Result<void> check_image();
+  // Fails like `check_log`, or with ESTALE if another program has overwritten the image.
+  Result<void> check_files();
 
   // Covers every change that has ended.
   uint64_t get_appended_position() const { return appended_position_; }
@@ -100,7 +103,8 @@ class RedoLog final : public ChangeLog {
   void add_region(Region region) override;
   void add_page_sum(uint64_t page_index) override;
   void end_change() override;
-  // These four require `mutex_`.
+  // These five require `mutex_`.
+  void mark_dirty_pages(EntryHeader entry);
   void append_entry(EntryHeader entry);
   uint64_t get_used_size() const;
   bool is_checkpoint_due() const;
@@ -117,7 +121,9 @@ class RedoLog final : public ChangeLog {
   Result<void> write_slice();
   Result<void> finish_checkpoint();
   void release_clean_pages();
-  Result<void> compare_flag() const;
+  Result<void> write_last_checkpoint();
+  Result<void> write_image_without_log();
+  Result<void> check_image() const;
 
   const DurableFiles files_;
   const PoolMemory memory_;

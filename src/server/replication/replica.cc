@@ -75,6 +75,8 @@ ReplicaStatus Replica::get_status() const {
                         .table_version = assignment_.table_version,
                         .is_leaving = assignment_.is_leaving}};
   status.is_durable = file_.log != nullptr;
+  if (role_ == ReplicaRole::kUnassigned && record_.is_complete() && record_.term != 0)
+    status.history_end = load_latest_position(file_.memory) + 1;
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
@@ -328,6 +330,17 @@ void Replica::handle_status(const std::string& address, const ReplicaStatus& pee
   }
 }
 
+// A copy of a running durable replica, and a log whose last group is damaged, recover to a valid
+// earlier state. Only the partner's position shows that such a file lacks confirmed changes.
+bool Replica::is_preferred_to(const ReplicaStatusFields& peer, bool was_primary) const {
+  const ReplicaStatus status = get_status();
+  const bool are_comparable = (status.is_durable != 0 || peer.is_durable != 0) &&
+                              status.history_end != 0 && peer.history_end != 0 &&
+                              peer.record.term == record_.term;
+  if (!are_comparable || status.history_end == peer.history_end) return was_primary;
+  return status.history_end > peer.history_end;
+}
+
 // Rules 8 and 14.
 bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
   const bool is_unassigned = role_ == ReplicaRole::kUnassigned;
@@ -351,12 +364,13 @@ bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
   }
   // A partner that had become sole would have cleared the log's ID, which a handover raises by 1.
   // Of two replicas without tickets, only one proceeds: that with the more reliable content, or
-  // else the latest primary.
+  // else that with more batches, or else the latest primary.
   const bool was_primary = record_.state == FileState::kPaired && peer.record.term <= record_.term;
   const bool has_choice = record_.is_complete() && peer.record.is_complete() &&
                           peer.record.term == record_.term &&
                           checksum_.get_state() != peer.checksum_state;
-  const bool is_preferred = has_choice ? checksum_.get_state() < peer.checksum_state : was_primary;
+  const bool is_preferred =
+      has_choice ? checksum_.get_state() < peer.checksum_state : is_preferred_to(peer, was_primary);
   const auto [earlier_log_id, later_log_id] = std::minmax(peer.record.log_id, record_.log_id);
   const bool has_same_log = later_log_id - earlier_log_id <= 1;
   return (tickets_.is_claiming() || (is_unassigned && is_preferred)) && has_same_log &&

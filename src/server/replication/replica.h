@@ -114,6 +114,7 @@ class Replica {
   Result<ByteBuffer> handle_status_request(const Frame& frame);
   void handle_promotion(const Promotion& promotion);
   void handle_status(const std::string& address, const ReplicaStatus& peer);
+  bool is_preferred_to(const ReplicaStatusFields& peer, bool was_primary) const;
   bool may_serve_without(const ReplicaStatusFields& peer) const;
 
   // primary_role.cc.

@@ -14,14 +14,14 @@ const ReplicaStatus* find_status(const MemberReport& member, const auto& predica
   return nullptr;
 }
 
-// Within a term, both files have every confirmed change. The order then selects the replica that
-// would proceed without an operator. An accepted file comes last, since it may be torn.
+// Within a term, the order selects the replica that would proceed without an operator. An accepted
+// file comes last, since it may be torn.
 auto compute_rank(const ReplicaReport& replica) {
   const ReplicaStatus status = replica.status.value_or(ReplicaStatus());
-  return std::tuple(replica.status && status.record.is_complete(), status.record.term,
-                    status.record.state != FileState::kUnreplicated,
-                    -static_cast<int>(status.checksum_state),
-                    status.role != ReplicaRole::kUnassigned, status.record.state);
+  return std::tuple(
+      replica.status && status.record.is_complete(), status.record.term,
+      status.record.state != FileState::kUnreplicated, -static_cast<int>(status.checksum_state),
+      status.role != ReplicaRole::kUnassigned, status.history_end, status.record.state);
 }
 
 // A term also rises without a change of the content, as when the servers stop one after the other.
