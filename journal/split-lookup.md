@@ -24,3 +24,13 @@ The second batch also omits its comparisons while the read set is validated, sin
 The rule alone gained nothing through a mount: a hit took 6.62 batches before and 6.53 after. I had assumed that the mount's lookup needs no times, because the kernel keeps no attributes.
 It does load them, and a time is not covered by the slot. The mount now asks for times that are only consistent with the inode's record, which is what a `LOOKUP` followed by
 a `GETATTR` gives anyway. `stat` by `poolfs run` and HTTP's `Last-Modified` keep the third round trip.
+
+## A bug of the rule
+
+`MemberRaceTest.FirstReadAndReuseOfItsBlocks` got EIO, "refers to the invalid inode", for a read beside a removal. The name was validated in one partition, then the file was removed,
+and then the scan for its inode missed in another partition. If such a scan met another key with the same fingerprint, it added the bucket version like any other word.
+Both new words could have the IDs of validated ones, so nothing validated the name again. But a removal does not write the bucket version, so the rule says nothing about an absence:
+the key was absent at the scan, and not at the earlier validation.
+
+A miss after such a collision now always requires a validation, as its comment already said. A miss without a collision was right, and sends no more than before.
+The test's fingerprints have 2 bits, so collisions are common there.

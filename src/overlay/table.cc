@@ -330,10 +330,9 @@ Result<TableEntry> find_entry(Transaction& txn, const EntryKey& key,
 
   // If the scan added the slot of another key with this fingerprint, that word may be newer than
   // the instant of the miss, and the body may use it later. The read set then needs a validation.
-  const PoolOffset bucket_version_address = get_bucket_version_address(txn, entry.hash);
-  TRY(txn.get_read_set_size() == read_set_size
-          ? txn.add_bucket_version_to_read_set(bucket_version_address, bucket_version)
-          : txn.add_to_read_set(bucket_version_address, bucket_version));
+  if (txn.get_read_set_size() != read_set_size) txn.require_validation();
+  TRY(txn.add_bucket_version_to_read_set(get_bucket_version_address(txn, entry.hash),
+                                         bucket_version));
   choose_free_slot(txn, buckets, entry);
   // The absence of an overlay inode is not cached. Its insertion does not write the bucket version,
   // so the cached absence would still validate afterwards.
