@@ -40,7 +40,7 @@ def serve_from_image(ring, image_path):
 def test(ring, is_control):
     stop_ring(ring)
     image_path = f"{ring.directory}/image"
-    run_command("mkfs.ext4", "-q", image_path, "400M")
+    run_command("mkfs.ext4", "-q", image_path, "600M")
     os.mkdir(f"{ring.directory}/disk")
     ring.get_pool_path = lambda index: f"{ring.directory}/disk/pool{index}"
     with serve_from_image(ring, image_path) as is_redundant:
