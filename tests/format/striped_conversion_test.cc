@@ -53,7 +53,8 @@ class StripedConversionTest : public testing::Test {
   std::string convert_pool(const std::string& files, bool has_seal = true) {
     const std::string hashes = hash_old_files();
     run_script_checked(fmt::format(R"(mkdir base
-      "$poolfs" export --include-sealed --striped {} | tar -xp -C base --no-recursion ./ {}
+      "$poolfs" export --include-sealed --striped {} |
+        tar -xp --delay-directory-restore -C base --no-recursion ./ {}
       "$poolfs" mkfs new --size 48M --partitions 3 --base base {})",
                                    files, has_seal ? "--recursion ./sealed" : "",
                                    has_seal ? "--seal sealed" : ""));
@@ -65,8 +66,8 @@ class StripedConversionTest : public testing::Test {
       urls.push_back(wait_for_server_url(*servers_.back()));
     }
     std::string url = fmt::to_string(fmt::join(urls, ","));
-    run_script_checked(
-        fmt::format(R"("$poolfs" export --striped {} | "$poolfs" import {})", files, url));
+    run_script_checked(fmt::format(
+        R"("$poolfs" export --include-sealed --striped {} | "$poolfs" import {})", files, url));
     run_poolfs_checked({"fsck", url});
     EXPECT_EQ(hash_old_files(), hashes);
     return url;

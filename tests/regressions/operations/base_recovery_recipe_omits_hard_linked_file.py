@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-"""docs/export.md: `poolfs export --include-sealed POOL | tar -xp ./usr` recovers the base
-directory. It must also recover a sealed file with a hard link outside ./usr. The control has no
-link.
+"""docs/export.md: `tar` extracts a sealed subtree from `poolfs export --include-sealed`. It must
+also extract a sealed file with a hard link outside that subtree. The control has no link.
 """
 import os
 import subprocess
