@@ -8,13 +8,13 @@ All servers are stopped, the file of member 0's backup grows by 2 MiB, the serve
 import os
 import signal
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, write_partitions
 from harness.ring_cluster import run_test
 
 
 def test(ring, is_control):
     content = os.urandom(1 << 20)
-    write_file(ring.mount_pool() + "/file", content)
+    write_partitions(ring.mount_pool(), content)
     ring.mounts[0][0].terminate()
     ring.mounts[0][0].wait(20)
     for server in ring.servers.values():
@@ -32,7 +32,7 @@ def test(ring, is_control):
         if not ring.wait_for_redundancy(25):
             statuses = [server.poll() for server in ring.servers.values()]
             return f"the pool is not redundant after the remedy; server exit statuses: {statuses}"
-    if try_read_file(ring.mount_pool() + "/file") != content:
+    if read_partitions(ring.mount_pool(), content) != content:
         return "the file differs"
 
 

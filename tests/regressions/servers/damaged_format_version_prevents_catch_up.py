@@ -6,7 +6,7 @@ One bit of the format version in a stopped server's file is flipped. --control f
 import os
 import signal
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, write_partitions
 from harness.ring_cluster import run_test
 
 FORMAT_VERSION_OFFSET = 8
@@ -14,7 +14,7 @@ FORMAT_VERSION_OFFSET = 8
 
 def test(ring, is_control):
     content = os.urandom(1 << 20)
-    write_file(ring.mount_pool() + "/file", content)
+    write_partitions(ring.mount_pool(), content)
     for mask in (1, 4):
         ring.stop_server(0, signal.SIGTERM)
         with open(ring.get_pool_path(0), "r+b", buffering=0) as file:
@@ -26,7 +26,7 @@ def test(ring, is_control):
         if not ring.wait_for_redundancy(30):
             print(ring.read_log("server0"))
             return f"member 0 did not become redundant with format version {version ^ mask}"
-    if try_read_file(ring.mount_pool() + "/file") != content:
+    if read_partitions(ring.mount_pool(), content) != content:
         return "the file has changed"
 
 

@@ -7,7 +7,7 @@ the backup.
 """
 import os
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, write_partitions
 from harness.ring_cluster import run_test
 
 HIGH_WATER_MARK_OFFSET = 1024 + 16
@@ -15,7 +15,7 @@ HIGH_WATER_MARK_OFFSET = 1024 + 16
 
 def test(ring, is_control):
     content = os.urandom(2 << 20)
-    write_file(ring.mount_pool() + "/file", content)
+    write_partitions(ring.mount_pool(), content)
     ring.mounts[0][0].terminate()
     ring.mounts[0][0].wait(30)
     assert ring.wait_for_redundancy()
@@ -25,7 +25,7 @@ def test(ring, is_control):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
     result = ring.run_command("fsck", "--repair", ring.url)
     try:
-        is_readable = try_read_file(ring.mount_pool() + "/file") == content
+        is_readable = read_partitions(ring.mount_pool(), content) == content
     except RuntimeError as error:
         print(error)
         is_readable = False

@@ -10,8 +10,8 @@ import os
 import signal
 import time
 
-from harness.files import try_read_file
-from harness.ring_cluster import read_partitions, run_test, write_partitions
+from harness.files import read_partitions, try_read_file, write_partitions
+from harness.ring_cluster import run_test
 
 
 def test_damage(ring, is_control):

@@ -6,7 +6,7 @@ and then correctly. Expected: a new mount reads an earlier file. With --control,
 """
 import os
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, write_file, write_partitions
 from harness.network_cluster import run_test
 from harness.waiting import wait_until
 
@@ -23,7 +23,7 @@ def test(network, is_control):
     pool_path, url = network.get_pool_path("b"), f"{first_url},{endpoint}"
     start_server("b")
     content = os.urandom(1 << 20)
-    write_file(network.mount_pool("host", url) + "/file", content)
+    write_partitions(network.mount_pool("host", url), content, 2)
     network.unmount_pool("host")
     network.stop_server("b")
     for _ in range(3 if is_control else 130):
@@ -35,7 +35,7 @@ def test(network, is_control):
     path = network.try_mount("host", url)
     if path is None:
         return "the mount failed: " + network.read_log("host", 1).strip()
-    return None if try_read_file(path + "/file") == content else "the file is unreadable"
+    return None if read_partitions(path, content, 2) == content else "the file is unreadable"
 
 
 run_test(test, timeout=280)

@@ -10,7 +10,7 @@ import os
 import signal
 import time
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, write_partitions
 from harness.network_cluster import run_test
 from harness.waiting import wait_until
 
@@ -20,7 +20,7 @@ MACHINES = ["a", "b", "c"]
 def test(network, is_control):
     url = network.start_ring(MACHINES, size="96M")
     content = os.urandom(1 << 20)
-    write_file(network.mount_pool("idle", url) + "/file", content)
+    write_partitions(network.mount_pool("idle", url), content)
     time.sleep(2)
 
     def count_recoveries():
@@ -43,7 +43,7 @@ def test(network, is_control):
     if path is None:
         print(network.run_command("operator", "promote", url, "--force").stdout)
         return "no host can mount the pool: " + network.read_log("new", 1).strip()
-    if try_read_file(path + "/file") != content:
+    if read_partitions(path, content) != content:
         return "the new mount cannot read the file"
 
 

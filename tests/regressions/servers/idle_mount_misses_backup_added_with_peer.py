@@ -10,7 +10,7 @@ import os
 import signal
 import time
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, write_partitions
 from harness.network_cluster import run_test
 
 
@@ -23,7 +23,7 @@ def test(network, is_control):
     url = f"tcp://{network.get_endpoint('a0')},{network.get_endpoint('a1')}"
     path = network.mount_pool("host", url, "--reconnect-timeout", "5s")
     content = os.urandom(1 << 20)
-    write_file(path + "/file", content)
+    write_partitions(path, content, 2)
     for server, peer in (("a0", "b0"), ("a1", "b1")):
         network.stop_server(server)
         network.start_peer_server(server, peer, "arbiter")
@@ -31,10 +31,10 @@ def test(network, is_control):
         time.sleep(3)
     assert network.wait_for_redundancy(url) and len(network.get_members(url)) == 2
     if is_control:
-        assert try_read_file(path + "/file") == content
+        assert read_partitions(path, content, 2) == content
     time.sleep(5)
     network.stop_server("a1", signal.SIGKILL)
-    result = try_read_file(path + "/file")
+    result = read_partitions(path, content, 2)
     if result != content:
         print(network.read_log("b1", 2) + network.read_log("host", 2))
         return f"the read gives {result!r:.40} although member 1's backup has taken over"

@@ -8,7 +8,7 @@ redundant. Expected: every write succeeds. With --control, a is cut off from c t
 import os
 import time
 
-from harness.files import write_file
+from harness.files import write_partitions
 from harness.network_cluster import run_test
 
 
@@ -19,7 +19,7 @@ def test(network, is_control):
         assert network.wait_for_redundancy(url)
         network.partition_nodes(["a"], ["b", "host"] + (["c"] if is_control else []))
         try:
-            write_file(path + "/file", os.urandom(1 << 20))
+            write_partitions(path, os.urandom(1 << 20))
         except OSError as error:
             print(network.read_log("a", 4) + network.read_log("host", 2))
             return f"in partition {index + 1}, a write failed with {error.strerror}"

@@ -8,7 +8,7 @@ With --control, the machine is cut off from the other servers too.
 import os
 import time
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, write_partitions
 from harness.network_cluster import run_test
 
 
@@ -16,14 +16,14 @@ def test(network, is_control):
     machines = ["a", "b", "c"]
     url = network.start_ring(machines)
     content = os.urandom(1 << 20)
-    write_file(network.mount_pool("idle", url) + "/file", content)
+    write_partitions(network.mount_pool("idle", url), content)
     network.partition_nodes(["b"], ["idle", "new", "operator"] + (machines if is_control else []))
     time.sleep(3)
     for _ in range(3):
         if path := network.try_mount("new", url):
             return (
                 None
-                if try_read_file(path + "/file") == content
+                if read_partitions(path, content) == content
                 else "the new mount cannot read the file"
             )
     print(network.run_command("operator", "status", url).stdout)

@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 
-from harness.files import try_read_file, write_file
+from harness.files import list_partition_paths, try_read_file, write_file
 from harness.network_cluster import run_test
 from harness.processes import run_checked
 from harness.waiting import wait_until
@@ -38,15 +38,16 @@ def test(network, is_control):
     assert network.wait_for_redundancy(url)
     errors, stop_event, content = [], threading.Event(), os.urandom(1 << 20)
 
-    def write_files(index):
+    def write_files(file_path):
         try:
             while not stop_event.is_set():
-                write_file(f"{path}/file{index}", content)
+                write_file(file_path, content)
         except OSError as error:
             errors.append(error)
 
     writers = [
-        threading.Thread(target=write_files, args=(index,), daemon=True) for index in range(4)
+        threading.Thread(target=write_files, args=(file_path,), daemon=True)
+        for file_path in list_partition_paths(path, 4)  # The fourth shares a partition.
     ]
     for writer in writers:
         writer.start()

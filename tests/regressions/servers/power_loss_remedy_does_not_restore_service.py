@@ -12,7 +12,7 @@ import shutil
 import signal
 import time
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, write_partitions
 from harness.network_cluster import run_test
 
 MACHINES = ["a", "b", "c", "d"]
@@ -21,7 +21,7 @@ MACHINES = ["a", "b", "c", "d"]
 def test(network, is_control):
     url = network.start_ring(MACHINES)
     content = os.urandom(1 << 20)
-    write_file(network.mount_pool("host", url) + "/file", content)
+    write_partitions(network.mount_pool("host", url), content, 4)
     network.unmount_pool("host")
     network.partition_nodes(["a", "b"], MACHINES)
     for machine in ("a", "b"):
@@ -47,7 +47,7 @@ def test(network, is_control):
         print(network.run_command("operator", "promote", url, "--force").stdout)
         network.wait_for_redundancy(url, 5)
         if path := network.try_mount("host", url):
-            return None if try_read_file(path + "/file") == content else "the file is lost"
+            return None if read_partitions(path, content, 4) == content else "the file is lost"
         print(network.read_log("host", 1))
     return (
         "after the remedy was applied twice, no host can mount: "

@@ -9,14 +9,14 @@ import os
 import signal
 import time
 
-from harness.files import write_file
+from harness.files import write_partitions
 from harness.network_cluster import run_test
 from harness.waiting import wait_until
 
 
 def test(network, is_control):
     url = network.start_ring(["a", "b", "c"])
-    write_file(network.mount_pool("host", url) + "/file", os.urandom(1 << 20))
+    write_partitions(network.mount_pool("host", url), os.urandom(1 << 20))
     network.stop_server("b")
     network.start_ring_server("e", ["a", "e", "c"])
     time.sleep(1)

@@ -11,7 +11,8 @@ import mmap
 import os
 import signal
 
-from harness.ring_cluster import read_partitions, run_test, write_partitions
+from harness.files import read_partitions, write_partitions
+from harness.ring_cluster import run_test
 from harness.waiting import wait_until
 
 

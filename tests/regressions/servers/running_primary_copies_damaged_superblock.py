@@ -10,7 +10,7 @@ import os
 import signal
 import time
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, try_read_file, write_partitions
 from harness.ring_cluster import run_test
 
 OFFSET = int(os.environ.get("OFFSET", 40))
@@ -18,7 +18,7 @@ OFFSET = int(os.environ.get("OFFSET", 40))
 
 def test(ring, is_control):
     content = os.urandom(1 << 20)
-    write_file(ring.mount_pool() + "/file", content)
+    write_partitions(ring.mount_pool(), content)
     paths = [ring.get_pool_path(0), ring.get_pool_path(1) + ".1"]
     with open(paths[is_control], "r+b") as file, mmap.mmap(file.fileno(), 4096) as memory:
         original = memory[OFFSET]
@@ -32,7 +32,7 @@ def test(ring, is_control):
         try_read_file(path)[OFFSET:OFFSET + 1] == bytes([original]) for path in paths
     )
     try:
-        actual = try_read_file(ring.mount_pool() + "/file")
+        actual = read_partitions(ring.mount_pool(), content)
     except RuntimeError as error:
         actual = error
     if actual != content:

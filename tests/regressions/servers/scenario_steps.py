@@ -3,7 +3,7 @@ import os
 import signal
 import subprocess
 
-from harness.files import try_read_file, write_file
+from harness.files import read_partitions, write_partitions
 from harness.waiting import wait_until
 
 BOOT_SCRIPT = """
@@ -36,7 +36,7 @@ def replace_machines_during_pause(network, replacement_count, is_cut_off=False):
     options = ("--failover-timeout", "1h")
     path = network.mount_pool("host", network.start_ring(machines, *options))
     content = os.urandom(1 << 20)
-    write_file(path + "/file", content)
+    write_partitions(path, content)
     network.daemons["host"].send_signal(signal.SIGSTOP)
     try:
         if is_cut_off:
@@ -48,7 +48,7 @@ def replace_machines_during_pause(network, replacement_count, is_cut_off=False):
             assert network.wait_for_redundancy(network.get_ring_url(machines), 40)
     finally:
         network.daemons["host"].send_signal(signal.SIGCONT)
-    result = try_read_file(path + "/file")
+    result = read_partitions(path, content)
     if result != content:
         return f"the read gives {result!r:.40}: {network.read_log('host', 1).strip()}"
 

@@ -63,3 +63,21 @@ def get_stat_errno(path):
     except OSError as error:
         return error.errno
     return 0
+
+
+def list_partition_paths(mount_point, partition_count=3):
+    """Returns one path for each partition: the root's names of two hexadecimal digits rotate over
+    the partitions, from a random one on."""
+    return [f"{mount_point}/{index:02x}" for index in range(partition_count)]
+
+
+def write_partitions(mount_point, content, partition_count=3):
+    """Writes one file with `content` to each partition."""
+    for path in list_partition_paths(mount_point, partition_count):
+        write_file(path, content)
+
+
+def read_partitions(mount_point, expected, partition_count=3):
+    """Returns `expected` if each file of write_partitions() has it, or else the first result."""
+    results = map(try_read_file, list_partition_paths(mount_point, partition_count))
+    return next((result for result in results if result != expected), expected)

@@ -9,7 +9,6 @@ import signal
 import time
 
 from harness.cluster import Cluster
-from harness.files import try_read_file, write_file
 from harness.network import find_port_pair
 from harness.verdict import SetupError, get_binary, run_with_cluster
 
@@ -94,18 +93,6 @@ class Ring(Cluster):
 
     def list_terminated_processes(self):
         return [daemon for daemon, _ in self.mounts]
-
-
-def write_partitions(mount_point, content):
-    """Writes one file to each of three partitions: names of two hexadecimal digits rotate."""
-    for index in range(3):
-        write_file(f"{mount_point}/{index:02x}", content)
-
-
-def read_partitions(mount_point, expected):
-    """Returns `expected` if each file of write_partitions() has it, or else the first result."""
-    results = (try_read_file(f"{mount_point}/{index:02x}") for index in range(3))
-    return next((result for result in results if result != expected), expected)
 
 
 def run_test(test, machine_count=3, server_options=()):
