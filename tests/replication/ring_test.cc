@@ -185,7 +185,13 @@ TEST_F(RingTest, IdleHostHasFewerThreadsThanThePoolHasMembers) {
       wait_until([&] { return std::cmp_less(count_threads() - initial_count, kMachineCount); }));
 }
 
-TEST_F(RingTest, FirstAndLastMachineFindAnArbiterAfterAllOthersHaveNewAddresses) {
+// The parameter is the index of the machine that fails at the end.
+class RingArbiterTest : public RingTest, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, RingArbiterTest, testing::Values(0, 5),
+                         testing::PrintToStringParamName());
+
+TEST_P(RingArbiterTest, FirstAndLastMachineFindAnArbiterAfterAllOthersHaveNewAddresses) {
   start_ring(6);
   Workload workload(get_url());
   for (size_t index = 1; index < ring_.size() - 1; ++index) {
@@ -193,8 +199,8 @@ TEST_F(RingTest, FirstAndLastMachineFindAnArbiterAfterAllOthersHaveNewAddresses)
     start_replacement(index);
     wait_for_announcement(*ring_[1], 0);
   }
-  // The failover of member 0 needs one of the new machines as its arbiter.
-  ring_.front()->destroy_machine();
+  // The remaining replica of member 0 needs one of the new machines as its arbiter.
+  ring_.at(GetParam())->destroy_machine();
   workload.wait_for_progress();
   expect_files(get_url(), workload.finish_workload());
 }

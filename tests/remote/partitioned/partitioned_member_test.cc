@@ -77,7 +77,7 @@ class PartitionedMemberTest : public FileSystemFixture {
                                        kOffset, kSize, earlier_content, kOffset, kSize));
   }
 
-  MemberServers servers_{kTotalSize, /*is_partitioned=*/true};
+  MemberServers servers_{kTotalSize, /*places_inodes_at_random=*/true};
 };
 
 TEST_F(PartitionedMemberTest, WrongListNamesItsCause) {
@@ -87,8 +87,8 @@ TEST_F(PartitionedMemberTest, WrongListNamesItsCause) {
   EXPECT_THAT(get_open_error(list_members({0, 1, 1})), HasSubstr("are both member 1"));
   EXPECT_THAT(get_open_error(list_members({0})), HasSubstr("only member 0 of a pool on 3 servers"));
   EXPECT_THAT(get_open_error(servers_.get_path(1)), HasSubstr("only member 1 of a pool on 3"));
-  for (const bool is_partitioned : {false, true}) {
-    const MemberServers other_pool(kTotalSize, is_partitioned);
+  for (const bool places_inodes_at_random : {false, true}) {
+    const MemberServers other_pool(kTotalSize, places_inodes_at_random);
     for (const uint32_t index : {0, 1}) {
       EXPECT_THAT(get_open_error(servers_.make_url(index, other_pool.get_address(index))),
                   HasSubstr("are members of different pools"));

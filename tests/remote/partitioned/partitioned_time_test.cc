@@ -48,7 +48,7 @@ class PartitionedTimeTest : public testing::Test {
   }
 
   ManualEnvironment true_clock_;
-  MemberServers servers_{uint64_t{96} << 20, /*is_partitioned=*/true};
+  MemberServers servers_{uint64_t{96} << 20, /*places_inodes_at_random=*/true};
   std::deque<Machine> machines_;
 };
 
