@@ -226,6 +226,12 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     const TestHost host =
         join_host(make_url(proxy_->get_url()), {.stall_timeout = std::chrono::hours(1),
                                                 .reconnect_timeout = std::chrono::milliseconds(0)});
+    // A host's first open in a partition raises its count of hazard slots there. That CAS may
+    // arrive late, which is harmless, but would fail expect_no_late_write().
+    if (members_ && kind == FaultKind::kDelayRequest) {
+      reset_directory();
+      REQUIRE(GetParam().run(host));
+    }
     // The cleanup after a timeout also shifts the batches, in several consecutive attempts.
     max_attempt_count_ = 8;
     sweep_cut_points(kind, [&](Fault fault) {
@@ -247,11 +253,9 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
       EXPECT_THAT(state, AnyOf(result ? state_after_ : state_before_, state_after_));
       if (!result) states_after_timeouts_.insert(state);
 
-      if (kind == FaultKind::kDelayRequest && !run_early_step) {
-        // The later call may need another member, and then leaves a batch of only reads
-        // deliverable.
-        members_ ? static_cast<void>(proxy_->deliver_delayed_bytes()) : expect_no_late_write();
-      }
+      // The later call may need another member, and then leaves a batch of only reads deliverable.
+      if (kind == FaultKind::kDelayRequest && !run_early_step)
+        expect_no_late_write(/*may_be_delivered=*/members_.has_value());
       expect_consistent_pool(
           observed_pool_);  // This helps every transaction that has left a write intent.
       EXPECT_OK(host->run_maintenance());
@@ -264,9 +268,9 @@ class BrokenCommitTest : public FileSystemFixture, public testing::WithParamInte
     }
   }
 
-  void expect_no_late_write() {
+  void expect_no_late_write(bool may_be_delivered = false) {
     const std::string pool_content = copy_pool();
-    EXPECT_FALSE(proxy_->deliver_delayed_bytes());
+    EXPECT_TRUE(!proxy_->deliver_delayed_bytes() || may_be_delivered);
     EXPECT_FALSE(proxy_->replay_on_new_connection());
     EXPECT_TRUE(copy_pool() == pool_content);
   }
