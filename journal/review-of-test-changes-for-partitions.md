@@ -1,6 +1,6 @@
 # Review of the tests that changed when partitions became the default
 
-A reader who wrote none of the changes compared `tests/`, `specs/` and `.ci/` at a389c7e9 with c3a5f1db. A row says so if a test was run; the other verdicts come from reading.
+A reader who wrote none of the changes compared `tests/`, `specs/` and `.ci/` at d8e12810 with c3a5f1db. A row says so if a test was run; the other verdicts come from reading.
 
 ## Weaker, and repaired
 
@@ -22,7 +22,6 @@ Apart from the batch counters, one word changed, from 0 to 16: the host's count 
 | `PartitionRollbackTest` (d4ec6a0e) | Its workload was changed after it failed. I ran the old test: both names of the first rename hash to partition 0, member 0 is rolled back, and a new host lists the state before that confirmed rename. That is the documented window of the marks, which the old test had avoided by chance. For commits across partitions the test is as strict. But stripes noticed the loss of every write of file data at once, and no test shows that the pool is consistent after such an unnoticed loss | Roll back a change of one partition, and require a consistent pool and a refusal by the resumed host. Closing the window would put a second server into every write |
 | `MetadataCallsContinueAfterAnAbandonedWrite`, `timed_out_data_write_blocks_metadata_calls` | Deleted. They tested a behaviour, and not only a mechanism: one timed-out write now stops all calls of its host until that member is back | Resolve abandoned writes for each partition |
 | `PublishBesideEvictionsTakesAtMostTwoBatches`, `RemovedEntriesShareTheirReclamation` | With hashed names, they exceeded their limits in 3 and 4 of 25 runs (3 batches for 2, and 44 for 41). All their entries were then put into one partition, which is not how a cache tree places them. `<= 2` for `== 2` is harmless | Rotate the names over the partitions, and remove the extra batches or derive the limit for that placement |
-| `LargestRootsAreReclaimedOnAFullPool` | It fills three times, because an append can succeed right after an ENOSPC. Its checks of the reclamation are unchanged, and P5 allows that ENOSPC | Try every partition before ENOSPC |
 | `replica_files_of_version_1_1_open_whole` | Deleted with its striped fixture. `RecordOfVersion11IsValid` and `FileOfVersion11GetsTheFeatureBitWithItsFirstRole` remain, but no test serves files that a `--peer` pair of 1.1 wrote | Freeze such a pair |
 | `mount_after_crash_fails_during_failover`, and other scripts with a small file | Their triggers were timed on stripes. They pass, but none was shown to detect its bug on partitions | Revert each fix, and run its script |
 
@@ -43,6 +42,9 @@ That is a change of the product, and the result is still above 7/8 of what is us
 | `MemberRaceTest`, `MemberFaultTest`, `ReplacedMemberTest`, `BrokenDependentReadTest`, `MemberOutageTest` | Moved to partitions, with the file on the member under test or with random placement |
 | `CacheTreeMemberFaultTest.RolledBack` | May read the new version, which is wholly on an intact member. A name on the older member must give EIO |
 | `BrokenCommitTest/Partitioned`, `OutagePointTest`, `revocation_fails_without_free_host_record`, the check for warnings in `PartitionedClusterTest` | Stricter |
+| `MemberFaultTest.RolledBack` (a72c029f) | Its publication now writes the restored member. What had failed was the check that both outcomes occur, not a check of safety |
+| `LargestRootsAreReclaimedOnAFullPool` | For a while it filled three times, which hid an early ENOSPC. e26f3a2d fixed the allocator and restored the test |
+| `PipelinedUploadCrashPointTest`, `PruneTest`, `UpgradeCommandTest`, `StripedConversionTest`, `link_into_root_*` | They follow a changed message, procedure or trigger, with the same checks |
 | `VisibilityModel` | Extends dirty pages too. Only the saving of those may give EIO |
 | Random simulation | The same random draws. The striped seeds have partitions |
 | `FindMissingBlobsUsesManyBlobsInFewRoundTrips` | Its set-up waits longer. Same assertions |
