@@ -247,20 +247,6 @@ Result<void> PartitionAllocator::refill(Heap heap, uint32_t missing_count) {
   return {};
 }
 
-Result<void> PartitionAllocator::fill_emergency_reserve() {
-  is_loaded_ = true;  // It is empty.
-  const uint32_t worker = static_cast<uint32_t>(area_) % layout_.get_worker_count();
-  for (const Heap heap : kHeaps) {
-    // Packing the reserves at the start of each heap leaves the rest in one piece.
-    const uint32_t count = kEmergencyUnitCounts[heap];
-    const uint32_t batch_size = std::exchange(batch_sizes_[heap], 1);
-    cursors_[heap] = uint64_t{count} * worker / kUnitsPerBitmapWord;
-    if (count > 0) TRY(take_from_bitmap(heap, count, kProbeWordCount));
-    batch_sizes_[heap] = batch_size;
-  }
-  return {};
-}
-
 // Sets `batch_sizes_`, the units per refill, to four times the allocations of the current period,
 // and lets it decay by 1/16 per period. A period is one call for each partition, since a worker
 // uses each that much more rarely. The limit is the default size times the workers per host, since

@@ -1,7 +1,9 @@
 #include "admin/mkfs/format_pool.h"
 
-#include <future>
+#include <map>
 
+#include "alloc/reservation_check.h"
+#include "common/thread/parallel_tasks.h"
 #include "fs/directory/distribution.h"
 #include "fs/directory/shards.h"
 #include "fs/inode/directory_copies.h"
@@ -27,20 +29,57 @@ Result<void> clear_region(ReconnectingConnection& connection, Region region) {
   return {};
 }
 
-// Initializes the host records from `first_index` on, in steps of `step`, and their workers.
-Result<void> initialize_hosts(PoolContext& pool_context, uint32_t first_index, uint32_t step) {
+// Returns the values of the reservation, bitmap and usage words that give every worker its
+// emergency reserve in `partition`. Packing the reserves at the start of each heap leaves the rest
+// in one piece.
+std::map<PoolOffset, uint64_t> plan_emergency_reserves(const Layout& layout,
+                                                       PartitionIndex partition) {
+  std::map<PoolOffset, uint64_t> values;
+  for (uint32_t index = 0; index < layout.get_worker_count(); ++index) {
+    const WorkerIndex area = layout.get_worker_area(WorkerIndex{index}, partition);
+    uint32_t slot = 0;
+    for (const Heap heap : kHeaps) {
+      const uint64_t count = kEmergencyUnitCounts[heap];
+      const uint64_t first_unit = layout.get_first_unit(heap, partition);
+      const uint64_t end_unit =
+          first_unit + std::min(count * (index + 1), layout.get_partition_capacity(heap));
+      for (uint64_t unit = first_unit + count * index; unit < end_unit;) {
+        const uint64_t first_bit = unit % kUnitsPerBitmapWord;
+        const uint64_t bit_count = std::min(end_unit - unit, kUnitsPerBitmapWord - first_bit);
+        const Reservation units{heap, static_cast<uint32_t>(unit / kUnitsPerBitmapWord),
+                                static_cast<uint32_t>(make_mask(bit_count) << first_bit)};
+        values[layout.get_reservation_word(area, slot++)] = add_check_code(units.encode());
+        values[layout.get_bitmap_word(heap, units.bitmap_index)] |= units.mask;
+        values[layout.get_usage_word(area, heap)] += bit_count;
+        unit += bit_count;
+      }
+    }
+  }
+  return values;
+}
+
+// Initializes the worker areas in `partition`, and the host records whose home it is.
+Result<void> initialize_partition(PoolContext& pool_context, PartitionIndex partition) {
   const Layout& layout = pool_context.layout;
-  const Geometry& geometry = layout.get_geometry();
-  for (uint32_t index = first_index; index < layout.get_worker_count(); index += step) {
-    const auto worker = std::make_unique<Worker>(pool_context, WorkerIndex{index});
-    for (const PartitionIndex partition : layout.get_partitions())
-      TRY(worker->allocator->get_partition(partition).fill_emergency_reserve());
+  std::vector<PoolOperation> operations;
+  // A reservation word with the tag 0 counts as damaged.
+  constexpr TransactionId kTransactionId = make_transaction_id(kNoWorker, 1);
+  for (const auto& [address, value] : plan_emergency_reserves(layout, partition)) {
+    operations.push_back(
+        PoolOperation::make_store(address, make_word(value, kTransactionId, WordState::kClean)));
   }
   // Give each host word a random transaction ID. A process that paused while joining the previous
   // pool may expect a zero word, and its CAS must fail in this one (R1).
+  for (uint32_t index = 0; index < layout.get_geometry().max_hosts; ++index) {
+    if (layout.get_home_partition(HostIndex{index}) != partition) continue;
+    operations.push_back(PoolOperation::make_cas(layout.get_host_word(HostIndex{index}), {},
+                                                 make_single_word(pool_context.environment, 0)));
+  }
   ReconnectingConnection connection(pool_context);
-  for (uint32_t index = first_index; index < geometry.max_hosts; index += step) {
-    TRY(swap_word(connection, layout.get_host_word(HostIndex{index}), {}, 0));
+  for (std::span<PoolOperation> rest = operations; !rest.empty();) {
+    const size_t count = std::min(rest.size(), kMaxBatchOperations);
+    TRY(connection.execute_private_writes(rest.first(count)));
+    rest = rest.subspan(count);
   }
   return {};
 }
@@ -89,7 +128,8 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& su
     TRY(clear_region(connection, layout.get_metadata()));
   }
   TRY(write_image(layout.get_image()));
-  TRY(initialize_hosts(pool_context, 0, 1));
+  for (const PartitionIndex partition : layout.get_partitions())
+    TRY(initialize_partition(pool_context, partition));
   TRY(initialize_root(pool_context));
   TRY(raise_active_level(connection, get_highest_level()));
   // The trailer belongs to a file, so it has no offset in a pool of several members.
@@ -104,7 +144,6 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& su
 Result<void> format_members(const std::shared_ptr<Pool>& pool, const Layout& layout,
                             bool is_zero_filled,
                             const std::function<Result<void>(Region)>& write_image) {
-  // Each worker takes several round trips in each partition.
   constexpr uint32_t kThreadCount = 16;
   PoolContext pool_context(pool, layout, get_system_environment());
   ReconnectingConnection connection(pool_context);
@@ -116,12 +155,9 @@ Result<void> format_members(const std::shared_ptr<Pool>& pool, const Layout& lay
     TRY(clear_region(connection, {level_word + kWordSize, size - distance - kWordSize}));
   }
   TRY(write_image(layout.get_image()));
-  std::vector<std::future<Result<void>>> results;
-  for (uint32_t index = 0; index < kThreadCount; ++index) {
-    results.push_back(std::async(std::launch::async, initialize_hosts, std::ref(pool_context),
-                                 index, kThreadCount));
-  }
-  for (auto& result : results) TRY(result.get());
+  TRY(run_parallel_tasks(layout.get_partition_count(), kThreadCount, [&](size_t index) {
+    return initialize_partition(pool_context, PartitionIndex(index));
+  }));
   TRY(initialize_root(pool_context));
   for (Word word;
        (word = TRY(load_word(connection, level_word))).value == LevelWord::kUnformattedValue;)
