@@ -65,14 +65,16 @@ Result<void> Allocator::require_headroom(PartitionIndex partition) {
 Result<bool> Allocator::prepare_retry(const Error& error) {
   if (error.retry_reason != RetryReason::kReservationEmpty)
     return error.code == ENOSPC ? select_overflow_partition() : false;
-  TRY(get_partition(refill_partition_).refill_missing_units());
+  const auto bulk_counts = std::exchange(bulk_counts_, std::nullopt);
+  TRY(bulk_counts ? refill_partitions(*bulk_counts)
+                  : get_partition(refill_partition_).refill_missing_units());
   TRY(update_balance());
   return true;
 }
 
 Result<void> Allocator::begin_run() {
   overflow_partition_.reset();
-  can_overflow_ = false;
+  can_overflow_ = has_prepared_all_ = false;
   for (const PartitionIndex partition : active_partitions_)
     partitions_[to_integer(partition)]->clear_exhausted_heaps();
   TRY(reload_after_abandoned_commit());

@@ -64,6 +64,12 @@ class Allocator {
   PartitionIndex avoid_headroom(PartitionIndex partition, uint64_t block_count) const {
     return balance_.avoid_headroom(partition, block_count);
   }
+
+  // Precedes calls of require() for `counts` units in every partition, which would otherwise take
+  // several round trips for each. Once in a run(), it may fail with kReservationEmpty, and run()
+  // then refills all partitions together. That may leave some with too few units.
+  Result<void> prepare_all_partitions(const PerHeap<uint32_t>& counts);
+
   // For file data that must be in `partition`. Fails with ENOSPC if only its headroom is left.
   Result<void> require_headroom(PartitionIndex partition);
 
@@ -117,6 +123,9 @@ class Allocator {
   void add_partition(PartitionIndex partition);
   // Returns false if `error` is the result of run().
   Result<bool> prepare_retry(const Error& error);
+  Result<void> refill_partitions(const PerHeap<uint32_t>& counts);
+  Result<void> take_in_partitions(PartitionSet partitions, const PerHeap<uint32_t>& counts);
+  PartitionSet find_short_partitions(const PerHeap<uint32_t>& counts);
   Result<bool> select_overflow_partition();
   Result<void> update_balance();
   Result<void> reload_after_abandoned_commit();
@@ -135,6 +144,8 @@ class Allocator {
   PartitionBalance balance_{txn_.get_layout()};
   std::optional<PartitionIndex> overflow_partition_;  // Of the latest run().
   bool can_overflow_ = false;                         // The same.
+  bool has_prepared_all_ = false;                     // The same.
+  std::optional<PerHeap<uint32_t>> bulk_counts_;      // Requested by prepare_all_partitions().
   bool keeps_surplus_ = false;
   bool skips_full_scan_ = false;
 };

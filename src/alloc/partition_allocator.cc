@@ -39,6 +39,10 @@ PartitionAllocator::PartitionAllocator(Allocator& owner, Transaction& txn, Parti
 // May run within an attempt, which can have freed units already.
 Result<void> PartitionAllocator::load_reservation() {
   TRY(load_words(txn_.get_connection(), layout_.get_reservation_word(area_, 0), words_));
+  return adopt_loaded_words();
+}
+
+Result<void> PartitionAllocator::adopt_loaded_words() {
   has_check_codes_ =
       TRY(check_reservation(txn_.get_connection(), words_, txn_.get_transaction_id()));
   for (uint32_t slot = 0; slot < kReservationSlotCount; ++slot) {

@@ -84,8 +84,6 @@ class PartitionAllocator {
   uint64_t count_freed_units(Heap heap) const;
   // The heaps that could not supply the latest run().
   const HeapSet& get_exhausted_heaps() const { return is_exhausted_; }
-  // Fills the emergency reserve of a new pool's worker.
-  Result<void> fill_emergency_reserve();
 
  private:
   friend class Allocator;
@@ -120,6 +118,7 @@ class PartitionAllocator {
   }
   Result<void> return_reservation(const HeapSet& heaps) { return return_units({}, heaps); }
 
+  Result<void> adopt_loaded_words();
   void set_slot(uint32_t slot, uint64_t value);
   Result<uint32_t> add_units(const Reservation& units);
   uint32_t find_slot(Heap heap);

@@ -23,6 +23,15 @@ Result<std::optional<T>> discard_permanent_error(Result<T> result) {
   return std::nullopt;
 }
 
+// Returns the name that selects the partition of a new file for `path`, of which the first `depth`
+// components exist. A missing directory is normally in the partition of its name. But one with a
+// short name may be distributed, and the first uploads of all hosts would meet in that partition.
+std::string_view select_placement_name(const ObjectPath& path, size_t depth) {
+  constexpr size_t kMinDigestLength = 32;
+  const std::string& name = path.get_components()[depth];
+  return name.size() >= kMinDigestLength ? name : path.get_components().back();
+}
+
 FileLock make_announcement(uint64_t key, LockType type, InodeNumber inode = kNoInode) {
   return {.type = type, .owner = to_integer(inode), .first_byte = key, .last_byte = key};
 }
@@ -49,9 +58,10 @@ Result<File> UploadFile::create_file() const {
   // A missing directory will inherit the mode and group that the file takes from this one.
   return retry_directory_races([&]() -> Result<File> {
     const ObjectLocation location = TRY(access_.find_location(access_.path.get_parent_depth()));
-    return File(TRY(create_unnamed_file(
-        *access_.file_system.volume_, access_.caller, location.directory.inode,
-        access_.path.get_components()[location.depth], location.directory.mode & DEFFILEMODE)));
+    return File(TRY(create_unnamed_file(*access_.file_system.volume_, access_.caller,
+                                        location.directory.inode,
+                                        select_placement_name(access_.path, location.depth),
+                                        location.directory.mode & DEFFILEMODE)));
   });
 }
 

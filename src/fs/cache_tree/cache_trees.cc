@@ -142,7 +142,8 @@ Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_
 }
 
 Result<bool> should_distribute_child(Context& context, const Inode& parent, std::string_view name,
-                                     bool exists) {
+                                     bool exists,
+                                     const std::function<Result<void>()>& before_broadcast) {
   constexpr uint32_t kMaxDepth = 3;
   constexpr int64_t kMaxChildCount = 16;
   // A longer name is a digest, and its directory holds one cache entry.
@@ -151,7 +152,7 @@ Result<bool> should_distribute_child(Context& context, const Inode& parent, std:
     return false;
   const int64_t limit = kMaxChildCount + (exists ? 1 : 0);
   return TRY(load_tree_depth(context, parent, nullptr)) < kMaxDepth &&
-         TRY(estimate_subdirectory_count(context, parent, limit)) < limit;
+         TRY(estimate_subdirectory_count(context, parent, limit, before_broadcast)) < limit;
 }
 
 void set_directory_name(Inode& directory, std::string_view name) {

@@ -41,9 +41,11 @@ Result<bool> should_freeze_file(Context& context, const Inode& inode, const Inod
 Result<void> check_cache_tree_boundary(const Inode& directory, const Inode& old_parent,
                                        const Inode& new_parent);
 // True if the subdirectory `name` of `parent` is likely to be one of a few hot directories. The
-// many directories of a fan-out spread their load by themselves.
+// many directories of a fan-out spread their load by themselves. Calls `before_broadcast` if the
+// answer needs a request to every partition.
 Result<bool> should_distribute_child(Context& context, const Inode& parent, std::string_view name,
-                                     bool exists);
+                                     bool exists,
+                                     const std::function<Result<void>()>& before_broadcast = {});
 // The next three functions update a record, which the caller stores.
 void set_directory_name(Inode& directory, std::string_view name);
 // For the first name of `inode`, which is no directory: moves it into the tree of `new_parent`, and

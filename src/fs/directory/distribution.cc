@@ -105,7 +105,8 @@ Result<void> distribute_new_names(Context& context, Inode& directory, std::strin
 }
 
 Result<int64_t> estimate_subdirectory_count(Context& context, const Inode& directory,
-                                            int64_t max_count) {
+                                            int64_t max_count,
+                                            const std::function<Result<void>()>& before_broadcast) {
   const auto load_count = [&](std::span<const Inode> copies) -> Result<int64_t> {
     std::pmr::vector<Word> words(copies.size(), context.txn.get_arena());
     std::pmr::vector<PoolOperation> loads(context.txn.get_arena());
@@ -120,6 +121,7 @@ Result<int64_t> estimate_subdirectory_count(Context& context, const Inode& direc
   };
 
   if (TRY(load_count({&directory, 1})) == max_count) return max_count;
+  if (before_broadcast) TRY(before_broadcast());
   return load_count(TRY(load_copies(context, directory)));
 }
 

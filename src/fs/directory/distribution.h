@@ -25,8 +25,9 @@ inline bool can_distribute(const Inode& directory) {
 }
 
 // Returns about the number of subdirectories of the distributed `directory`, or `max_count` if it
-// has more.
+// has more. Calls `before_broadcast` if this copy alone does not decide.
 Result<int64_t> estimate_subdirectory_count(Context& context, const Inode& directory,
-                                            int64_t max_count);
+                                            int64_t max_count,
+                                            const std::function<Result<void>()>& before_broadcast);
 
 }  // namespace poolfs

@@ -106,10 +106,14 @@ Result<void> store_copies(Context& context, Inode& directory) {
 }
 
 Result<bool> has_space_for_copies(Context& context) {
+  PerHeap<uint32_t> counts;
+  counts[Heap::kLine] = kLinesPerCopy + 1;
+  counts[Heap::kRecord] = 2;
+  TRY(context.worker.allocator->prepare_all_partitions(counts));
   for (const PartitionIndex partition : context.layout.get_partitions()) {
     PartitionAllocator& allocator = context.get_allocator(partition);
-    if (!TRY(allocator.try_require(Heap::kLine, kLinesPerCopy + 1)) ||
-        !TRY(allocator.try_require(Heap::kRecord, 2))) {
+    if (!TRY(allocator.try_require(Heap::kLine, counts[Heap::kLine])) ||
+        !TRY(allocator.try_require(Heap::kRecord, counts[Heap::kRecord]))) {
       return false;
     }
   }

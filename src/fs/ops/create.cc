@@ -3,6 +3,7 @@
 
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/data/file_data.h"
+#include "fs/directory/creation_claim.h"
 #include "fs/directory/distribution.h"
 #include "fs/directory/placement.h"
 #include "fs/inode/file_usage.h"
@@ -30,10 +31,13 @@ uint32_t get_effective_umask(const Caller& caller, const Inode& directory) {
 }
 
 Result<bool> should_distribute_new_directory(Context& context, const Inode& parent,
-                                             const Name& name) {
-  if (context.layout.places_inodes_at_random())
-    return context.worker.connection.generate_random() % 2 == 0;
-  return should_distribute_child(context, parent, name.entry_name, /*exists=*/false);
+                                             const Name& name, CreationClaim& claim) {
+  const auto acquire_claim = [&] { return claim.acquire_name(context, name); };
+  if (!context.layout.places_inodes_at_random())
+    return should_distribute_child(context, parent, name.entry_name, /*exists=*/false,
+                                   acquire_claim);
+  if (context.worker.connection.generate_random() % 2 != 0) return false;
+  return acquire_claim().map([] { return true; });
 }
 
 // `initialize` completes the new inode.
@@ -43,7 +47,8 @@ Result<Attributes> create_child(Volume& volume, const Caller& caller, InodeNumbe
                                 const Initializer& initialize) {
   // The decision loads a word of every partition, so the attempts after refills reuse it.
   std::optional<bool> should_distribute;
-  return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
+  CreationClaim claim;
+  auto result = volume.run(caller, Access::kWrite, [&](Context& context) -> Result<Attributes> {
     prefetch_creation(context, parent, entry_name);
     Inode directory = TRY(load_parent(context, parent, entry_name));
     Name name = TRY(find_absent_name(context, directory, entry_name));
@@ -51,9 +56,11 @@ Result<Attributes> create_child(Volume& volume, const Caller& caller, InodeNumbe
     TRY(initialize(context, inode));
     if (!should_distribute.has_value())
       should_distribute =
-          S_ISDIR(mode) && TRY(should_distribute_new_directory(context, directory, name));
+          S_ISDIR(mode) && TRY(should_distribute_new_directory(context, directory, name, claim));
     return insert_child(context, directory, name, inode, *should_distribute);
   });
+  claim.release_name(volume, caller.stop_token);
+  return result;
 }
 
 }  // namespace

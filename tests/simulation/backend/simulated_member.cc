@@ -64,6 +64,8 @@ class SimulatedMember final : public Pool {
 
     // The parts of a partitioned batch thus run in varying orders.
     void start_batch(std::span<PoolOperation> batch, const std::stop_token& stop_token) override {
+      if (member_.simulator_.get_options().mean_batch_delay.count() != 0)
+        return connection_->start_batch(batch, stop_token);
       if (member_.simulator_.get_random().is_one_in(2))
         started_result_ = execute(batch, stop_token);
     }

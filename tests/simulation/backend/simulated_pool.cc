@@ -64,11 +64,19 @@ class SimulatedConnection final : public PoolConnection {
 
   const PoolMemory* get_memory() const override { return view_ ? &view_->get_memory() : nullptr; }
 
+  // The delays of the parts of a partitioned batch overlap.
+  void start_batch(std::span<PoolOperation>, const std::stop_token&) override {
+    if (simulator_.get_options().mean_batch_delay.count() != 0)
+      start_time_ = process_.get_monotonic_time();
+  }
+
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
     if (const auto delay = simulator_.get_options().mean_batch_delay; delay.count() != 0) {
       const std::chrono::nanoseconds jitter(simulator_.get_random().generate_below(delay.count()));
-      process_.sleep_for(delay / 2 + jitter);
+      const std::chrono::nanoseconds now = process_.get_monotonic_time();
+      const auto end_time = std::exchange(start_time_, {}).value_or(now) + delay / 2 + jitter;
+      if (end_time > now) process_.sleep_for(end_time - now);
     }
     if (process_.has_crashed()) return report_crash();
     if (state_->is_broken) return make_error(ECONNRESET);
@@ -144,6 +152,7 @@ class SimulatedConnection final : public PoolConnection {
   Process& process_;
   std::shared_ptr<ConnectionState> state_;
   std::optional<TrappingView> view_;
+  std::optional<std::chrono::nanoseconds> start_time_;
 };
 
 }  // namespace
