@@ -1,6 +1,7 @@
 #include "format/open_pool.h"
 
 #include "common/net/socket_address.h"
+#include "common/thread/parallel_tasks.h"
 #include "format/superblock.h"
 #include "pool/mapped/mapped_pool.h"
 #include "pool/partitioned/member_connection.h"
@@ -10,6 +11,29 @@
 
 namespace poolfs {
 namespace {
+
+constexpr size_t kMaxOpeningThreadCount = 16;
+
+Result<std::shared_ptr<RemotePool>> open_member(const PoolUrl& url, size_t index,
+                                                const TokenKey& key,
+                                                const RemotePoolOptions& options) {
+  auto member = TRY(RemotePool::open_url(format_member_url(url.members[index]), key, options));
+  if (url.members.size() > 1) TRY(member->hold_socket());
+  return member;
+}
+
+// Opens the members of `url` that `members` lacks. Each takes about ten round trips, so they are
+// opened in parallel. The error is that of the first member that has one.
+Result<void> open_members(const PoolUrl& url, const TokenKey& key, const RemotePoolOptions& options,
+                          std::vector<std::shared_ptr<Pool>>& members) {
+  std::vector<Result<std::shared_ptr<RemotePool>>> results(url.members.size() - members.size());
+  std::ignore = run_parallel_tasks(results.size(), kMaxOpeningThreadCount, [&](size_t index) {
+    results[index] = open_member(url, members.size() + index, key, options);
+    return results[index].map([](const auto&) {});
+  });
+  for (auto& result : results) members.push_back(TRY(std::move(result)));
+  return {};
+}
 
 Result<std::shared_ptr<Pool>> open_partitioned_pool(const std::string& location,
                                                     std::vector<std::shared_ptr<Pool>> members) {
@@ -45,15 +69,14 @@ Result<std::shared_ptr<Pool>> open_remote_pool(const std::string& location, cons
     for (MemberAddresses& addresses : url.members) addresses.resize(2);
   }
   std::vector<std::shared_ptr<Pool>> members;
-  while (members.size() < url.members.size()) {
-    const std::string member_url = format_member_url(url.members[members.size()]);
-    members.push_back(TRY(RemotePool::open_url(member_url, key, member_options)));
-    if (!url.is_ring() || members.size() > 1) continue;
+  if (url.is_ring()) {
+    members.push_back(TRY(open_member(url, 0, key, member_options)));
     const MemberLabel label = TRY(fetch_label(*members[0]));
     if (label.geometry.is_striped()) return make_striped_pool_error(location);
     TRY(url.select_members(label.is_valid() ? label.geometry.member_count : 1));
     member_options.ring->set_partition_count(url.members.size());
   }
+  TRY(open_members(url, key, member_options, members));
   if (members.size() == 1) return members[0];
   return open_partitioned_pool(location, std::move(members));
 }

@@ -137,6 +137,7 @@ void FaultProxy::accept_connections(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     FileDescriptor client(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!client.is_valid()) continue;
+    ++connection_count_;
     relays.remove_if([](const Relay& relay) { return relay.is_finished.load(); });
     Relay& relay = relays.emplace_back();
     relay.client = std::move(client);

@@ -54,6 +54,8 @@ class FaultProxy {
   void set_delay(std::chrono::milliseconds delay) { delay_ = delay; }
   void set_link_state(LinkState state) { link_state_ = state; }
 
+  size_t get_connection_count() const { return connection_count_; }
+
   void arm_fault(Fault fault);
   FaultStatus get_fault_status();
   void disarm_fault();
@@ -86,6 +88,7 @@ class FaultProxy {
 
   std::atomic<std::chrono::milliseconds> delay_{};
   std::atomic<LinkState> link_state_ = LinkState::kConnected;
+  std::atomic<size_t> connection_count_ = 0;
   std::atomic<size_t> broken_batch_count_ = 0;
   std::mutex mutex_;
   std::optional<Fault> fault_;

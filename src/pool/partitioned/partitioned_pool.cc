@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "common/thread/parallel_tasks.h"
 #include "pool/multi_member_pool.h"
 #include "pool/partitioned/partitioned_batch.h"
 #include "pool/partitioned/run_verifier.h"
 
 namespace poolfs {
 namespace {
+
+constexpr size_t kMaxConnectingThreadCount = 16;
 
 class PartitionedPool final : public MultiMemberPool {
  public:
@@ -29,6 +32,8 @@ class PartitionedPool final : public MultiMemberPool {
   Environment& environment_;
   RunVerifier verifier_;
   std::optional<uint32_t> polled_index_;
+  std::atomic<uint64_t> connected_incarnation_ =
+      0;  // The latest that has used all members at once.
 };
 
 class PartitionedPool::Connection final : public PoolConnection {
@@ -73,8 +78,7 @@ class PartitionedPool::Connection final : public PoolConnection {
 
   Result<void> reconnect_partitions(PartitionSet partitions,
                                     const std::stop_token& stop_token) override {
-    for (const PartitionIndex partition : partitions)
-      TRY(get_member(partition).reconnect(stop_token));
+    TRY(reconnect_members(partitions, stop_token));
     TRY(pool_.verifier_.verify_runs(partitions, stop_token));
     for (const PartitionIndex partition : partitions) {
       std::optional<PartitionIndex>& subject = get_state(partition).refused_subject;
@@ -114,6 +118,20 @@ class PartitionedPool::Connection final : public PoolConnection {
     HistoryPoint required_point;  // Of this member, at the latest add_dependency().
     std::optional<PartitionIndex> refused_subject;
   };
+
+  // A new incarnation needs a handshake with each member. Later calls mostly find open sockets.
+  Result<void> reconnect_members(PartitionSet partitions, const std::stop_token& stop_token) {
+    if (incarnation_ != 0 && partitions.size() == members_.size() &&
+        &pool_.environment_ == &get_system_environment() &&
+        pool_.connected_incarnation_.exchange(incarnation_) != incarnation_) {
+      return run_parallel_tasks(members_.size(), kMaxConnectingThreadCount, [&](size_t index) {
+        return get_member(PartitionIndex(index)).reconnect(stop_token);
+      });
+    }
+    for (const PartitionIndex partition : partitions)
+      TRY(get_member(partition).reconnect(stop_token));
+    return {};
+  }
 
   MemberState& get_state(PartitionIndex partition) { return members_[to_integer(partition)]; }
   HistoryPoint get_latest_point(PartitionIndex partition) const {

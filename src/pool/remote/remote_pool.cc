@@ -168,8 +168,17 @@ Result<std::shared_ptr<RemotePool>> RemotePool::open_url(const std::string& url,
   return pool;
 }
 
+Result<void> RemotePool::hold_socket() {
+  const auto connection = create_connection(0);
+  TRY(connection->reconnect({}));
+  const std::scoped_lock lock(mutex_);
+  held_transport_ = transports_[0].lock();
+  return {};
+}
+
 std::unique_ptr<PoolConnection> RemotePool::create_connection(uint64_t incarnation) {
   const std::scoped_lock lock(mutex_);
+  if (incarnation != 0) held_transport_.reset();
   std::erase_if(transports_, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<Transport> transport = transports_[incarnation].lock();
   if (!transport) {

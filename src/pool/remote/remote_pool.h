@@ -26,6 +26,10 @@ class RemotePool final : public Pool {
   RemotePool(std::string url, const TokenKey& key, const RemotePoolOptions& options)
       : connector_(std::move(url), key, options) {}
 
+  // Connects, and keeps that socket for the connections of incarnation 0 until a host creates its
+  // first one. Otherwise each step of opening and joining a pool would need a handshake.
+  Result<void> hold_socket();
+
   const std::string& get_location() const override { return connector_.get_url(); }
   uint64_t get_size() const override { return connector_.get_pool_size(); }
   bool is_remote() const override { return true; }
@@ -45,6 +49,7 @@ class RemotePool final : public Pool {
   TrafficMeter meter_{/*shard_count=*/2};
   std::mutex mutex_;
   std::map<uint64_t, std::weak_ptr<Transport>> transports_;  // By incarnation.
+  std::shared_ptr<Transport> held_transport_;
 };
 
 }  // namespace poolfs
