@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/daemon_process.h"
+#include "daemon/join_formatted_pool.h"
 #include "frontend/access/access_services.h"
 #include "frontend/grpc/server.h"
 #include "frontend/http/server.h"
@@ -54,8 +55,8 @@ Result<void> run_gateway(const std::string& pool_location, const PoolOptions& po
   const LatencyHistograms mount_latencies({});
   auto join_watcher = exit_on_termination_signal(pool_location);
   const auto file_system =
-      TRY(FileSystem::join(TRY(open_pool(pool_location, pool_options)),
-                           {.content_cache_size = options.content_cache_size}));
+      TRY(join_formatted_pool(TRY(open_pool(pool_location, pool_options)), pool_options,
+                              {.content_cache_size = options.content_cache_size}));
   const auto monitor =
       TRY(MountMonitor::start(*file_system, mount_latencies, options.metrics_address,
                               MountSupport::get_space_sample_cost(*file_system)));

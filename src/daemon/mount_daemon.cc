@@ -4,6 +4,7 @@
 
 #include "common/net/socket_address.h"
 #include "daemon/daemon_process.h"
+#include "daemon/join_formatted_pool.h"
 #include "daemon/predecessor.h"
 #include "daemon/propagation_barrier.h"
 #include "fs/mount_support.h"
@@ -80,9 +81,10 @@ Result<void> MountDaemon::start_components(const std::string& pool_location,
   // Each step of the startup may wait for a memory server.
   auto join_watcher = exit_on_termination_signal(pool_location);
   const std::shared_ptr<Pool> pool = TRY(open_pool(pool_location, pool_options));
-  file_system_ = TRY(FileSystem::join(pool, {.is_read_only = options_.mount_options.is_read_only,
-                                             .caches_pinned_names = true,
-                                             .content_cache_size = options_.content_cache_size}));
+  file_system_ = TRY(join_formatted_pool(pool, pool_options,
+                                         {.is_read_only = options_.mount_options.is_read_only,
+                                          .caches_pinned_names = true,
+                                          .content_cache_size = options_.content_cache_size}));
   join_watcher = {};
   const auto startup_watcher = watch_termination_signals([this] { file_system_->begin_leave(); });
   if (predecessor)

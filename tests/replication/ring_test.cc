@@ -1,11 +1,13 @@
 // `serve --machines`, with one process for each machine.
 #include <fmt/format.h>
 
+#include <future>
 #include <list>
 #include <set>
 
 #include "admin/mkfs/served_pool.h"
 #include "admin/pool_member.h"
+#include "daemon/join_formatted_pool.h"
 #include "format/superblock.h"
 #include "pool/ring_placement.h"
 #include "poolfs/admin.h"
@@ -323,6 +325,12 @@ TEST_F(PartitionedRingTest, FirstMachineCompletesAnInterruptedCreation) {
   }
   wait_for_redundancy(get_url());
   EXPECT_THAT(run_poolfs({"status", get_url()}).standard_error, HasSubstr("not formatted yet"));
+  const auto join_within = [url = get_url()](std::chrono::milliseconds timeout) -> Result<void> {
+    TRY(join_formatted_pool(TRY(open_pool(url)), {.reconnect_timeout = timeout}, {}));
+    return {};
+  };
+  EXPECT_EQ(join_within(std::chrono::milliseconds(300)).error().code, EAGAIN);
+  auto waiting_host = std::async(std::launch::async, join_within, std::chrono::minutes(2));
 
   // The remains of an earlier attempt.
   const auto pool = REQUIRE(open_pool(get_url()));
@@ -338,6 +346,7 @@ TEST_F(PartitionedRingTest, FirstMachineCompletesAnInterruptedCreation) {
   arguments.push_back("--base=" + base.string());
   ring_[0]->server.start_process(arguments);
   ring_[0]->server.wait_for_message("has formatted the pool");
+  REQUIRE(waiting_host.get());
   EXPECT_TRUE(REQUIRE(join_pool(get_url()).read_file("file")) == content);
   expect_files(get_url(), Workload(get_url()).finish_workload());
 }
