@@ -15,6 +15,6 @@ So the real defect was an ENOSPC with 3.5% of the pool free.
 | Call a partition overfull once it has half the mean free space | Not built. New small files of a full cache would leave the partitions of their names |
 | **Short writes after a file's second MiB leave the last sixteenth of its partition for the end** | Built. They go to the emptiest other partition for as long as one has room. Such a write takes a further round trip, but only while the file's partition is over 15/16 full |
 
-**Test.** `ShortWritesOfOneFileFillAllPartitions`. `LargestRootsAreReclaimedOnAFullPool` fills the pool once again, and passed in 90 of 90 runs on a loaded machine.
+**Test.** `ShortWritesOfOneFileFillAllPartitions`. Without the fix, it left 2,658 and 3,138 of about 60,000 blocks free in two of three runs. `LargestRootsAreReclaimedOnAFullPool` fills the pool once again, and passed in 90 of 90 runs on a loaded machine.
 
 **Limit.** Other files and rotating writes can still fill a file's partition, as [partitions.md](../docs/partitions.md#space) says.

@@ -17,5 +17,7 @@ I then suspected a refresh that keeps losing against writes, but its timeout is 
 | Open it by a file handle | By reading, the kernel reconnects a directory's entry under its parent's lock |
 | Repeat the refresh | `link` stays blocked until the request is answered |
 
+`mount/refresh_fails_beside_other_calls` then passed in 40 of 40 runs on two loaded CPUs, which is too few to exclude the earlier rate.
+
 **Still open.** After an eviction of the entry, the same order fails as before: `mount/link_into_root_fails_refresh_after_eviction`.
 The two older scripts about such links now evict the entry first, or they would no longer reach the code that they test.
