@@ -145,6 +145,10 @@ Result<void> MemoryServer::get_disk_failure() const {
   return result ? result : add_error_context(pool_->get_location(), result.error());
 }
 
+std::vector<Region> MemoryServer::list_failed_regions() const {
+  return durable_file_ ? context_.disk.loader->list_failed_regions() : std::vector<Region>();
+}
+
 Result<void> MemoryServer::open_port(const ServerOptions& options) {
   SocketAddress address = TRY(resolve_listen_address(options));
   // The lock comes before the listener: it proves that no predecessor can resume a write.

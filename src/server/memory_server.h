@@ -52,6 +52,8 @@ class MemoryServer {
   const ServerStatistics& get_statistics() const { return context_.statistics; }
   // Of a durable server. After an error, it confirms nothing more.
   Result<void> get_disk_failure() const;
+  // The parts of a durable server's file whose reads have failed.
+  std::vector<Region> list_failed_regions() const;
   bool has_pool() const { return pool_ != nullptr; }
   // Null unless the server is a replica.
   ReplicaDriver* get_replica() const { return context_.replica.get(); }

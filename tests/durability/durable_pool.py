@@ -75,11 +75,13 @@ class Client(threading.Thread):
 class DurablePool:
     """Needs a network and a mount namespace of its own."""
 
-    def __init__(self, binary, layout, seed, pool_size="96M"):
+    def __init__(self, binary, layout, seed, pool_size="96M", disk_size=DISK_SIZE,
+                 server_options=()):
+        self.server_options = server_options
         self.binary, self.layout, self.clients, self.mounts = binary, layout, [], []
         self.directory = tempfile.mkdtemp(prefix="durability-", dir="/dev/shm")
         disk_count = LAYOUTS.index(layout) + 1
-        self.disks = [VolatileDisk(f"{self.directory}/disk{index}", DISK_SIZE, seed + index)
+        self.disks = [VolatileDisk(f"{self.directory}/disk{index}", disk_size, seed + index)
                       for index in range(disk_count)]
         self.addresses = [f"127.0.0.1:{24000 + 100 * index}" for index in range(3)]
         self.url = "tcp://" + "+".join(self.addresses[:disk_count])
@@ -115,7 +117,7 @@ class DurablePool:
         address = self.addresses[index]
         if index >= len(self.disks):
             return ["arbiter", "--listen", address]
-        return ["serve", self.get_path(index), "--threads", "2"] + {
+        return ["serve", self.get_path(index), "--threads", "2", *self.server_options] + {
             "single": ["--listen", address],
             "pair": ["--listen", address, "--peer", self.addresses[1 - index], "--arbiter",
                      self.addresses[2]],

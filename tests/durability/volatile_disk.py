@@ -45,6 +45,8 @@ class Drive:
         self.is_stalled = self.is_failing = False
         self.read_size = 0
         self.held_reads = None
+        self.unreadable_offset = None  # Until it is written.
+        self.write_rate = None  # In bytes per second.
 
     def serve_requests(self):
         # The last process of a mount namespace unmounts ext4 before its descriptors are closed. If
@@ -79,11 +81,17 @@ class Drive:
             return struct.pack("<Q8xQQ44xII20x", 3600, 1, len(self.content), mode, 1)
         if opcode in (READ, WRITE):
             offset, size = struct.unpack_from("<8xQI", body)
+            if self.has_unreadable_sector() and offset <= self.unreadable_offset < offset + size:
+                if opcode == READ:
+                    return errno.EIO
+                self.unreadable_offset = None
             if opcode == READ:
                 self.read_size += size
                 return self.content[offset:offset + size]
             if self.is_failing:
                 return errno.EIO
+            if self.write_rate:
+                time.sleep(size / self.write_rate)
             self.volatile_writes.append((offset, self.content[offset:offset + size], body[40:]))
             self.content[offset:offset + size] = body[40:]
             if self.remaining_request_count is not None:
@@ -112,6 +120,16 @@ class Drive:
 
     def get_read_size(self):
         return self.read_size
+
+    def make_unreadable(self, content):
+        self.unreadable_offset = self.content.find(content, 0)
+        assert self.unreadable_offset >= 0
+
+    def has_unreadable_sector(self):
+        return self.unreadable_offset is not None
+
+    def set_write_rate(self, write_rate):
+        self.write_rate = write_rate
 
     def set_failing(self, is_failing):
         self.is_failing = is_failing

@@ -15,6 +15,8 @@ class ChangeLog {
   virtual Result<void> flush_changes() = 0;
   // Writes all page sums to their file. Only the first change may follow it.
   virtual void save_page_sums() = 0;
+  // Writes zeros to an unreadable page of the image, which makes its drive remap the sectors.
+  virtual Result<void> erase_page(PoolOffset offset) = 0;
 
  private:
   friend class LoggedChange;

@@ -1,5 +1,6 @@
 #include "pool/durable/disk_file.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 namespace poolfs {
@@ -19,6 +20,12 @@ class SystemFile final : public DiskFile {
   Result<void> sync_file() override {
     if (fdatasync(file_.get()) == 0) return {};
     return make_system_error(fmt::format("cannot synchronize {}", path_));
+  }
+  Result<void> write_back() override {
+    constexpr unsigned kFlags =
+        SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if (sync_file_range(file_.get(), 0, 0, kFlags) == 0) return {};
+    return make_system_error(fmt::format("cannot write {} back", path_));
   }
 
  private:

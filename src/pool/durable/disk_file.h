@@ -18,6 +18,8 @@ class DiskFile {
   virtual Result<void> read_bytes(uint64_t offset, std::span<std::byte> output) = 0;
   virtual Result<void> write_bytes(uint64_t offset, std::span<const std::byte> bytes) = 0;
   virtual Result<void> sync_file() = 0;
+  // Returns once the drive has received the writes. They are not durable yet.
+  virtual Result<void> write_back() { return {}; }
 };
 
 // Offset 0 of the result is `base_offset` of `file`. Errors name `path`.

@@ -99,6 +99,11 @@ Result<void> DurableFiles::write_content(uint64_t address, std::span<const std::
   return image_->write_bytes(address, bytes);
 }
 
+Result<void> DurableFiles::write_back_content() const {
+  if (sums_) TRY(sums_->write_back());
+  return image_->write_back();
+}
+
 Result<void> DurableFiles::sync_content() const {
   if (sums_) TRY(sums_->sync_file());
   return image_->sync_file();

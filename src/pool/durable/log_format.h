@@ -81,6 +81,7 @@ class DurableFiles {
 
   // Omits the flag and the trailer.
   Result<void> write_content(uint64_t address, std::span<const std::byte> bytes) const;
+  Result<void> write_back_content() const;
   Result<void> sync_content() const;
   // The image has every change before `end_position`. Makes it independent of the log.
   Result<void> detach_log(uint64_t end_position) const;

@@ -15,6 +15,10 @@ constexpr size_t kMaxReaderCount = 64;
 // The kernel shortens a larger readahead to the device's limit.
 constexpr size_t kReadaheadSize = size_t{128} << 10;
 
+bool try_read_pages(std::span<std::byte> bytes) {
+  return madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ) == 0 || errno != EFAULT;
+}
+
 }  // namespace
 
 void PageLoader::visit_paged_parts(Region region, const auto& visit) const {
@@ -60,7 +64,10 @@ void PageLoader::load_regions(std::span<const Region> regions) const {
   }
   for (const Region& region : regions) {
     visit_paged_parts(region, [&](std::span<std::byte> bytes) {
-      if (madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ) == 0 || errno != EFAULT) return;
+      if (try_read_pages(bytes)) return;
+      std::unique_lock lock(mutex_);
+      failed_regions_.push_back(region);
+      lock.unlock();
       handle_failure_(
           {EIO,
            fmt::format(
@@ -68,6 +75,23 @@ void PageLoader::load_regions(std::span<const Region> regions) const {
                region.size, to_integer(region.offset))});
     });
   }
+}
+
+std::vector<Region> PageLoader::list_failed_regions() const {
+  const std::scoped_lock lock(mutex_);
+  return failed_regions_;
+}
+
+std::vector<Region> PageLoader::find_unreadable_pages(Region region) const {
+  std::vector<Region> pages;
+  const std::byte* const start = memory_.get_bytes({{}, memory_.get_size()}).data();
+  visit_paged_parts(region, [&](std::span<std::byte> bytes) {
+    for (; !bytes.empty(); bytes = bytes.subspan(kPageSize)) {
+      if (!try_read_pages(bytes.first(kPageSize)))
+        pages.push_back({PoolOffset{static_cast<uint64_t>(bytes.data() - start)}, kPageSize});
+    }
+  });
+  return pages;
 }
 
 void PageLoader::start_loading(std::vector<Region> regions,

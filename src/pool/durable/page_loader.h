@@ -34,6 +34,10 @@ class PageLoader {
   void release_pages(Region region) const;
   // True if a read is pending, and none has ended since the previous call.
   bool is_stalled();
+  // The arguments of load_regions() whose reads have failed.
+  std::vector<Region> list_failed_regions() const;
+  // Reads `region`, and returns the pages whose reads fail. Does not call `handle_failure`.
+  std::vector<Region> find_unreadable_pages(Region region) const;
 
  private:
   struct Request {
@@ -48,7 +52,8 @@ class PageLoader {
   const PoolMemory memory_;
   const std::vector<Region> paged_regions_;
   const std::function<void(const Error&)> handle_failure_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  mutable std::vector<Region> failed_regions_;
   std::condition_variable_any request_added_;
   std::deque<Request> requests_;
   size_t pending_count_ = 0;  // Includes the requests that a reader has taken.

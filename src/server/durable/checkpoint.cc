@@ -147,7 +147,11 @@ Result<void> RedoLog::write_slice() {
       result =
           files_.write_content(address, std::span(slice_).subspan(index * kLogBlockSize, size));
   });
-  return result;
+  TRY(result);
+  // Otherwise all pages would be queued at once, ahead of the groups and without visible progress.
+  TRY(files_.write_back_content());
+  ++completed_write_count_;
+  return {};
 }
 
 Result<void> RedoLog::finish_checkpoint() {
@@ -165,6 +169,7 @@ Result<void> RedoLog::finish_checkpoint() {
   {
     const std::scoped_lock lock(mutex_);
     tail_ = tail;
+    ++completed_write_count_;
     has_space_ = get_used_size() + 2 * options_.max_change_size <= options_.capacity;
     wake_sessions();
   }

@@ -10,6 +10,8 @@ namespace {
 
 // A larger buffer of a group is freed after its flush.
 constexpr size_t kMaxRetainedBlockCount = 2048;
+// A larger group is written in parts, so that a slow disk shows its progress.
+constexpr uint64_t kMaxWriteSize = uint64_t{4} << 20;
 
 bool is_one_word(const EntryHeader& entry) {
   return entry.size == sizeof(Word) && entry.address % sizeof(Word) == 0 &&
@@ -33,6 +35,16 @@ void RedoLog::save_page_sums() {
         return files_.sync_content();
       });
   if (!result) record_failure(result.error());
+}
+
+Result<void> RedoLog::erase_page(PoolOffset offset) {
+  const std::scoped_lock lock(checkpoint_mutex_);
+  TRY(get_failure());
+  const Result<void> result =
+      files_.write_content(to_integer(offset), LogBlock{}.bytes).and_then([this] {
+        return files_.sync_content();
+      });
+  return result ? result : record_failure(result.error());
 }
 
 std::span<const std::byte> RedoLog::get_content(uint64_t address, uint64_t size) const {
@@ -170,10 +182,13 @@ Result<void> RedoLog::write_group(std::span<std::byte> blocks, const GroupHeader
   copy_bytes(get_bytes(compute_group_checksum(blocks.first(group.size), options_.random_value)),
              blocks);
   constexpr uint64_t kRingOffset = kLogHeaderCount * kLogBlockSize;
-  const uint64_t offset = group.position % options_.capacity;
-  const uint64_t first_size = std::min(blocks.size(), options_.capacity - offset);
-  TRY(files_.get_log().write_bytes(kRingOffset + offset, blocks.first(first_size)));
-  TRY(files_.get_log().write_bytes(kRingOffset, blocks.subspan(first_size)));
+  for (uint64_t written_size = 0; written_size < blocks.size(); ++completed_write_count_) {
+    const uint64_t offset = (group.position + written_size) % options_.capacity;
+    const uint64_t size =
+        std::min({blocks.size() - written_size, options_.capacity - offset, kMaxWriteSize});
+    TRY(files_.get_log().write_bytes(kRingOffset + offset, blocks.subspan(written_size, size)));
+    written_size += size;
+  }
   return files_.get_log().sync_file();
 }
 
@@ -225,12 +240,9 @@ void RedoLog::wake_sessions() {
 }
 
 bool RedoLog::is_stalled() {
-  const uint64_t durable_position = durable_position_;
-  const uint64_t tail = tail_;
-  const bool is_flush_stalled =
-      std::exchange(observed_durable_position_, durable_position) == durable_position &&
-      appended_position_ > durable_position;
-  return (std::exchange(observed_tail_, tail) == tail && !has_space_) || is_flush_stalled;
+  const uint64_t write_count = completed_write_count_;
+  return std::exchange(observed_write_count_, write_count) == write_count &&
+         (appended_position_ > durable_position_ || !has_space_);
 }
 
 tl::unexpected<Error> RedoLog::record_failure(const Error& error) {

@@ -65,6 +65,7 @@ class RedoLog final : public ChangeLog {
 
   Result<void> flush_changes() override;
   void save_page_sums() override;
+  Result<void> erase_page(PoolOffset offset) override;
   // Performs a bounded part of a checkpoint. Returns false if none is due or running.
   Result<bool> continue_checkpoint();
   // Fails like `check_log`, or with ESTALE if another program has overwritten the image.
@@ -162,8 +163,8 @@ class RedoLog final : public ChangeLog {
   std::atomic<bool> has_failed_ = false;
 
   // Of is_stalled().
-  uint64_t observed_durable_position_ = 0;
-  uint64_t observed_tail_ = 0;
+  std::atomic<uint64_t> completed_write_count_ = 0;
+  uint64_t observed_write_count_ = 0;
 };
 
 }  // namespace poolfs

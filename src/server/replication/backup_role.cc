@@ -50,6 +50,7 @@ Result<uint64_t> Replica::accept_log(const Frame& record) {
   if (is_handover) {
     set_role(ReplicaRole::kBackup, "it has handed over");
   } else {
+    TRY(erase_unreadable_pages());
     set_role(ReplicaRole::kJoining, "it catches up with the primary");
   }
   receiver_ =

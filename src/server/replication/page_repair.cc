@@ -1,5 +1,6 @@
 // The steps of a Replica that verify and repair pages (rules 20 and 21 of docs/replication.md).
 #include "common/bits.h"
+#include "pool/durable/page_loader.h"
 #include "pool/mapped/batch_executor.h"
 #include "server/replication/replica.h"
 
@@ -103,6 +104,27 @@ bool Replica::accept_page(uint64_t page_index) {
                          checksum_.compute_page_sum(page_index, file_.memory.get_bytes(page)));
   run_->backup_log_->append_page(FrameType::kLogPage, page_index);
   return true;
+}
+
+// The sum of an unreadable page equals the primary's, and a store to the page would first read it.
+Result<void> Replica::erase_unreadable_pages() {
+  if (file_.loader == nullptr) return {};
+  for (const Region& region : file_.failed_regions) {
+    for (const Region& page : file_.loader->find_unreadable_pages(region)) {
+      TRY(file_.log->erase_page(page.offset));
+      PageIndexes indexes;
+      checksum_.append_pages(page, indexes);
+      for (const uint64_t index : indexes) {
+        checksum_.set_page_sum(
+            index,
+            checksum_.compute_page_sum(index, file_.memory.get_bytes(checksum_.get_page(index))));
+      }
+      TRY(file_.log->flush_changes());
+      environment_.report_event(
+          fmt::format("replaces the unreadable page at offset {}", to_integer(page.offset)));
+    }
+  }
+  return {};
 }
 
 void Replica::report_page_events() {

@@ -137,6 +137,8 @@ class Replica {
   bool is_mark_final(uint64_t mark_id) const;
   Result<void> handle_page_reply(LogSender& log, const Frame& frame);
   bool accept_page(uint64_t page_index);
+  // For the target of a join, which then copies these pages.
+  Result<void> erase_unreadable_pages();
   void report_page_events();
 
   // backup_role.cc.

@@ -28,6 +28,7 @@ struct ReplicaFile {
   // Null unless the replica is durable.
   ChangeLog* log = nullptr;
   PageLoader* loader = nullptr;
+  std::vector<Region> failed_regions{};  // An earlier server of this process could not read them.
   std::function<uint32_t()> load_active_level{};  // Empty unless the file has the level word.
 
   bool is_verified_by_hosts(Region region) const;

@@ -82,6 +82,8 @@ bool ReplicaService::try_stop_server(uint64_t state_id) {
 
 Result<void> ReplicaService::restart_server() {
   const std::scoped_lock lock(mutex_);
+  if (server_)
+    std::ranges::copy(server_->list_failed_regions(), std::back_inserter(failed_regions_));
   server_.reset();
   std::error_code error;
   had_file_ = exists(options_.path, error);
@@ -99,6 +101,8 @@ Result<void> ReplicaService::restart_server() {
       .file = stored.file,
       .mark_file_replicated = [pool = stored.pool] { return set_replication_feature(*pool, true); },
       .has_had_sums_file = stored.has_had_sums_file};
+  if (!stored.pool) failed_regions_.clear();
+  configuration.file.failed_regions = failed_regions_;
   configuration.options.prefers_primary_role = options_.prefers_primary_role;
   configuration.options.file_index = options_.file_index;
   configuration.options.timeout_tick_count =

@@ -70,7 +70,8 @@ class ReplicaService {
   ReplicaServiceOptions options_;
   bool is_stopped_ = false;
   std::unique_ptr<MemoryServer> server_;
-  bool had_file_ = false;  // At the latest restart_server().
+  std::vector<Region> failed_regions_;  // Of the earlier servers of the current file.
+  bool had_file_ = false;               // At the latest restart_server().
   bool was_peer_absent_ = false;
   bool is_unused_ = false;
   std::string creation_obstacle_;

@@ -32,6 +32,18 @@ class ScriptPool(DurablePool):
             self.contents[name] = os.urandom(size)
             write_file(f"{mount_point}/{name}", self.contents[name])
 
+    def add_uncached_files(self):
+        """Only the image on each drive has the content of these files."""
+        self.add_files(self.mount_pool(self.url), "file", 10, 20_000)
+        self.stop_servers(signal.SIGTERM)
+        for index, disk in enumerate(self.disks):
+            # The log has the content too, and is not needed after a clean stop.
+            with open(self.get_log_path(index), "r+b") as log:
+                log.write(bytes(os.path.getsize(log.name)))
+            disk.unmount_file_system()
+            disk.mount_file_system()
+        self.start_pool()
+
     def describe_lost_files(self):
         """Returns None if a new mount has every confirmed file."""
         mount_point = self.mount_pool(self.url)
