@@ -34,3 +34,6 @@ the key was absent at the scan, and not at the earlier validation.
 
 A miss after such a collision now always requires a validation, as its comment already said. A miss without a collision was right, and sends no more than before.
 The test's fingerprints have 2 bits, so collisions are common there.
+
+The batched lookup of `FindMissingBlobs` adds bucket versions in the same way. So the rule now covers only plain loads and matched slots, and no other caller can repeat the mistake.
+The race test depends on the hashes of its inode numbers, and passed by chance a few commits later, so a direct test was added.

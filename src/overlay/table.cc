@@ -90,7 +90,7 @@ Result<bool> match_bucket(Transaction& txn, const EntryKey& key, const Bucket& b
     const Word& word = bucket.words[index];
     if (get_slot_tag(word.value) != tag || word.value == 0) continue;
     const SlotIndex slot = bucket.get_slot(index);
-    TRY(txn.add_to_read_set(txn.get_layout().get_slot(slot), word));
+    TRY(txn.add_slot_to_read_set(txn.get_layout().get_slot(slot), word));
     if (!TRY(match_slot(txn, key, slot, entry))) continue;
     txn.get_connection().get_pool_context().slot_hints.insert(entry.hash.hint_hash, slot);
     return true;

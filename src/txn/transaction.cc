@@ -143,6 +143,11 @@ void Transaction::store_private(PoolOffset address, const Word& original, uint64
 }
 
 Result<void> Transaction::add_to_read_set(PoolOffset address, const Word& word) {
+  if (is_fetch_unordered_) is_validated_ = false;
+  return add_slot_to_read_set(address, word);
+}
+
+Result<void> Transaction::add_slot_to_read_set(PoolOffset address, const Word& word) {
   const auto* loaded = validated_batch_.find_word(address);
   is_validated_ = is_validated_ && loaded != nullptr && loaded->word == word &&
                   is_current_with_read_set(*loaded);

@@ -95,6 +95,9 @@ class Transaction {
   // Adds a clean word that the caller has loaded to the read set. Fails with kConflict if the read
   // set has another word for `address`.
   Result<void> add_to_read_set(PoolOffset address, const Word& word);
+  // Like add_to_read_set(), for a slot that a scan has matched. Invariant 6 applies to it, but not
+  // to a bucket version, which does not show when a key was removed.
+  Result<void> add_slot_to_read_set(PoolOffset address, const Word& word);
   // Like add_to_read_set(), for the bucket version that was loaded before a scan that found no
   // match. The read set must not have grown during the scan. The key was then absent at some
   // instant of the scan (R4), so this word alone makes no further validation necessary.

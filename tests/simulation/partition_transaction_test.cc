@@ -39,6 +39,23 @@ class Client {
     }));
   }
 
+  // Fetches the word of each partition in a batch of its own, and adds the second with `add_word`.
+  // Returns the number of batches that the validation takes.
+  uint64_t count_validation_batches(Result<void> (Transaction::*add_word)(PoolOffset,
+                                                                          const Word&)) {
+    uint64_t initial_count = 0;
+    REQUIRE(run_transaction(txn_, [&]() -> Result<void> {
+      txn_.refresh(get_word(0));
+      TRY(txn_.load(get_word(0)));
+      Word word;
+      txn_.begin_validated_batch().add_words(PoolOperation::make_load(get_word(1), {&word, 1}));
+      TRY(txn_.fetch_validated_batch());
+      initial_count = connection_.get_count(Counter::kBatches);
+      return (txn_.*add_word)(get_word(1), word);
+    }));
+    return connection_.get_count(Counter::kBatches) - initial_count;
+  }
+
   Process& process;
 
  private:
@@ -133,6 +150,19 @@ TEST_P(PartitionTransactionTest, ReaderSeesBothWordsAtOneInstant) {
         EXPECT_TRUE(client.increment_words({0, 1}, GetParam()));
       },
       expect_equal_words);
+}
+
+// A key can be removed without a change of its bucket version, so that word cannot date a miss.
+TEST(PartitionValidationTest, OnlyASlotIsDatedByItsTransactionId) {
+  Cluster cluster(make_cluster_options(0));
+  cluster.get_simulator().set_store_observer({});
+  Client client(cluster, 0);
+  REQUIRE(client.increment_words({0, 1}));
+  EXPECT_EQ(client.count_validation_batches(&Transaction::add_slot_to_read_set), 0U);
+  EXPECT_EQ(client.count_validation_batches(&Transaction::add_to_read_set), 1U);
+  REQUIRE(client.increment_words({1}));
+  EXPECT_EQ(client.count_validation_batches(&Transaction::add_slot_to_read_set), 1U);
+  cluster.get_simulator().shut_down();
 }
 
 // R11. The victim's next call touches neither word, and no later helper may change the outcome.
