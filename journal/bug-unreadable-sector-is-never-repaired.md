@@ -12,7 +12,7 @@ Requesting the chunk would not have been enough. A store to a private mapping fi
 | Option | Verdict |
 |---|---|
 | Treat the file as damaged | It copies terabytes for one sector, and truncates the second copy of everything else first |
-| Map zeros over the page, and repair it while serving | Hosts get EIO until the repair, and a checkpoint's `MADV_DONTNEED` would bring the zeros back |
+| Map zeros over the page, and repair it while serving | Hosts get EIO until the repair, although the partner could serve them |
 | Overwrite the page when the read fails | A transient error would destroy the page of the only current copy |
 | Overwrite the page when a join begins (chosen) | The file is incomplete by then, and the primary has the content |
 
@@ -22,11 +22,16 @@ A kill between the write and the flush of the sum leaves a damaged page, which t
 
 The first version did not synchronize the zeros. The original test then still failed, since the drive saw no write until the kernel's writeback.
 
-## What remains
+## The only current copy
 
-If the only current copy has the unreadable page, each catch-up of its partner ends there, and that server restarts in a loop.
-The fix needs a page that is marked as damaged without being overwritten, and stays so across starts. `unreadable_sector_of_only_copy_blocks_catch_up.py` is the expected failure.
+If the partner was replaced first, each catch-up ended at the unreadable page, and the sole replica restarted about 10 times a second. One sector stopped the whole member.
+
+A sole replica therefore maps anonymous zeros over each page that still fails, and marks it as damaged. Its file does not change, so a transient error loses nothing.
+Rule 21 then repairs the page from an older copy that has the expected sum. Otherwise only the page's file gives EIO, until `fsck --repair` removes it.
+A checkpoint does not release a substituted page, since an anonymous page would become zeros again.
+
+The target of a join does not use this, because its drive would see no write before the next checkpoint. A single server without a partner still exits at the failed read.
 
 ## Tests
 
-`tests/regressions/servers/unreadable_sector_is_never_repaired.py` failed without the fix.
+`unreadable_sector_is_never_repaired.py` and `unreadable_sector_of_only_copy_blocks_catch_up.py` in `tests/regressions/servers` both failed without their fix.

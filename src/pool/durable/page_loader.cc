@@ -94,6 +94,17 @@ std::vector<Region> PageLoader::find_unreadable_pages(Region region) const {
   return pages;
 }
 
+Result<void> PageLoader::substitute_page(Region page) {
+  std::byte* const address = memory_.get_bytes(page).data();
+  const std::scoped_lock lock(mutex_);
+  if (mmap(address, kPageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1,
+           0) == MAP_FAILED)
+    return make_system_error(
+        fmt::format("cannot map the page at offset {}", to_integer(page.offset)));
+  substituted_pages_.insert(address);
+  return {};
+}
+
 void PageLoader::start_loading(std::vector<Region> regions,
                                std::function<void()> handle_completion) {
   std::unique_lock lock(mutex_);
@@ -120,8 +131,18 @@ void PageLoader::run_reader(const std::stop_token& stop_token) {
 }
 
 void PageLoader::release_pages(Region region) const {
-  visit_paged_parts(region, [](std::span<std::byte> bytes) {
-    madvise(bytes.data(), bytes.size(), MADV_DONTNEED);
+  visit_paged_parts(region, [this](std::span<std::byte> bytes) {
+    std::byte* start = bytes.data();
+    std::byte* const end = start + bytes.size();
+    std::unique_lock lock(mutex_);
+    // A substituted page would become zeros again.
+    for (auto page = substituted_pages_.lower_bound(start);
+         page != substituted_pages_.end() && *page < end; ++page) {
+      madvise(start, *page - start, MADV_DONTNEED);
+      start = *page + kPageSize;
+    }
+    lock.unlock();
+    madvise(start, end - start, MADV_DONTNEED);
   });
 }
 

@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "pool/mapped/pool_memory.h"
@@ -38,6 +39,8 @@ class PageLoader {
   std::vector<Region> list_failed_regions() const;
   // Reads `region`, and returns the pages whose reads fail. Does not call `handle_failure`.
   std::vector<Region> find_unreadable_pages(Region region) const;
+  // Maps zeros over one such page, which then stays in memory. The file does not change.
+  Result<void> substitute_page(Region page);
 
  private:
   struct Request {
@@ -54,6 +57,7 @@ class PageLoader {
   const std::function<void(const Error&)> handle_failure_;
   mutable std::mutex mutex_;
   mutable std::vector<Region> failed_regions_;
+  std::set<std::byte*> substituted_pages_;
   std::condition_variable_any request_added_;
   std::deque<Request> requests_;
   size_t pending_count_ = 0;  // Includes the requests that a reader has taken.

@@ -127,6 +127,16 @@ Result<void> Replica::erase_unreadable_pages() {
   return {};
 }
 
+// The error may be transient, so the only current copy is not overwritten.
+void Replica::mark_unreadable_pages() {
+  if (file_.loader == nullptr) return;
+  for (const Region& region : file_.failed_regions) {
+    for (const Region& page : file_.loader->find_unreadable_pages(region)) {
+      if (file_.loader->substitute_page(page)) verify_region(page);
+    }
+  }
+}
+
 void Replica::report_page_events() {
   const auto take_increase = [](uint64_t& reported_count, uint64_t count) {
     return count - std::exchange(reported_count, count);

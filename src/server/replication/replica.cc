@@ -29,6 +29,7 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
                 file_.checksum_storage, file_.log, file_.loader) {
   is_retired_ = is_replica_retired(file_.memory);
   checksum_.set_mirrored_region(file_.superblock_region);
+  if (record_.state == FileState::kSole) mark_unreadable_pages();
 }
 
 Result<ReplyPlan> Replica::execute_batch(std::span<const PoolOperation> operations,

@@ -139,6 +139,8 @@ class Replica {
   bool accept_page(uint64_t page_index);
   // For the target of a join, which then copies these pages.
   Result<void> erase_unreadable_pages();
+  // For a sole file, which then serves and copies its other pages.
+  void mark_unreadable_pages();
   void report_page_events();
 
   // backup_role.cc.

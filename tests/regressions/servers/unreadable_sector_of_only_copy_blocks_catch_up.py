@@ -7,6 +7,7 @@ stays readable.
 import os
 
 from durable_steps import run_test
+from harness.files import try_read_file
 from harness.waiting import wait_or_fail
 
 
@@ -30,6 +31,17 @@ def test(pool, is_control):
     wait_or_fail(lambda: has_failed_repeatedly() or has_caught_up(), 60, "the catch-up")
     if has_failed_repeatedly():
         return "each catch-up ends at the unreadable block"
+    pool.wait_for_redundancy()
+    mount_point = pool.mount_pool(pool.url)
+    if not is_control:
+        del pool.contents["file5"]
+        if not isinstance(try_read_file(f"{mount_point}/file5"), OSError):
+            return "the damaged file gives no error"
+        pool.run_command("fsck", "--data", "--repair", pool.url)
+    pool.run_checked("fsck", "--data", pool.url)
+    # These may reuse the block, and exceed the log's capacity, so that checkpoints release it.
+    pool.add_files(mount_point, "new", 40, 1_000_000)
+    return pool.describe_lost_files()
 
 
 run_test(test, "pair")
