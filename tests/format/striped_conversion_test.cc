@@ -189,7 +189,7 @@ TEST_F(StripedConversionTest, EveryCommandNamesTheProcedureAndChangesNoFile) {
     const ProcessResult result = run_script(R"("$poolfs" )" + arguments);
     EXPECT_NE(result.exit_status, 0) << arguments;
     EXPECT_THAT(result.standard_error,
-                AllOf(HasSubstr("striped pool"), HasSubstr("poolfs export --striped FILE...")))
+                AllOf(HasSubstr("striped pool"), HasSubstr("--include-sealed --striped FILE...")))
         << arguments;
   };
   for (const char* path : {"old/pool", "old/pool3", "old/machine0/pool"}) {
