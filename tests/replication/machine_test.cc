@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "common/bits.h"
@@ -243,6 +245,99 @@ TEST_F(MachineTest, MachineWithoutRoomIsRefused) {
   ASSERT_TRUE(wait_until([&] { return server->read_standard_output().starts_with("listening"); }))
       << server->read_standard_error();
   expect_refusal(make_command("add", {3}), "has 32.0 MiB free, and needs");
+}
+
+TEST_F(MachineTest, FirstChangeRefusesAUrlInAnotherOrder) {
+  start_pool(3, 1);
+  const std::string url = format_member_url({listed_addresses_.rbegin(), listed_addresses_.rend()});
+  expect_refusal({"machine", "list", url}, "in the order of `--machines`");
+  expect_refusal({"machine", "add", url, machines_[3].address}, "in the order of `--machines`");
+}
+
+TEST_F(MachineTest, SecondOfTwoConcurrentRemovalsIsRefused) {
+  start_pool(4, 0);
+  auto future =
+      std::async(std::launch::async, [&] { return run_poolfs(make_command("remove", {1})); });
+  const std::array results = {run_poolfs(make_command("remove", {2})), future.get()};
+  const size_t refused_index = results[0].exit_status == 0 ? 1 : 0;
+  EXPECT_EQ(results[1 - refused_index].exit_status, 0);
+  EXPECT_THAT(results[refused_index].standard_error, HasSubstr("would have 2 machines"));
+  expect_machines({0, 2 - refused_index, 3});
+}
+
+TEST_F(MachineTest, EmptyServerIgnoresTheTableOfAnotherPool) {
+  start_pool(4, 0);
+  change_pool("remove", {0});
+  // Machine 0 now has the stored table of a pool with other machines.
+  MachineTable table =
+      REQUIRE(make_initial_table({Machine().address, Machine().address, Machine().address}, 8));
+  table.pool_id = 1;
+  machines_[0].destroy_machine();
+  std::ofstream(machines_[0].directory.get_path() / "pool.machines") << encode_machine_table(table);
+  start_machine(0);
+  machines_[1].destroy_machine();
+  start_machine(1);
+  ASSERT_TRUE(wait_until([&] { return fetch_reply(1).pool_id != 0; }));
+  ASSERT_EQ(fetch_reply(1).pool_id, fetch_reply(2).pool_id);
+  machines_[0].destroy_machine();
+  wait_until_redundant();
+}
+
+TEST_F(MachineTest, RemovalReturnsAfterTheLastTicketOfTheMachineIsReplaced) {
+  start_pool(5, 0);
+  const MachineTable table = REQUIRE(change_machines(
+      REQUIRE(parse_pool_url(url_)), key_, {.removed_machines = {machines_[0].address}},
+      {[](const std::string&) {}, [](const std::string&) {}}));
+  machines_[0].server.send_signal(SIGKILL);
+  // Every earlier table has machine 0 as an arbiter.
+  for (const MemberReport& member : fetch_member_reports({table.list_members()}, key_)) {
+    for (const auto& [address, status] : member.replicas) {
+      if (status) {
+        EXPECT_EQ(status->table_version, table.get_version()) << address;
+      }
+    }
+  }
+  machines_[3].server.stop_process(SIGKILL);
+  for (const MemberAddresses& member : table.list_members()) {
+    ASSERT_TRUE(wait_until([&] {
+      const MemberReport report = fetch_member_report(member, key_);
+      const ReplicaStatus* primary = report.find_primary();
+      return primary != nullptr && (primary->backup_log_id == 0 || report.get_copy_count() == 2);
+    })) << member[0];
+  }
+}
+
+// A server whose file system is full could not write it.
+TEST_F(MachineTest, RestartDoesNotRewriteAnUnchangedTable) {
+  start_pool(3, 1);
+  change_pool("add", {3});
+  const auto path = machines_[1].directory.get_path() / "pool.machines";
+  const auto link_path = machines_[1].directory.get_path() / "link";
+  machines_[1].server.stop_process(SIGTERM);
+  create_hard_link(path, link_path);
+  start_machine(1);
+  EXPECT_TRUE(equivalent(path, link_path));
+}
+
+TEST_F(MachineTest, NewMachineWithAnotherSizeExitsBeforeItCanBeAdded) {
+  start_pool(3, 0);
+  const Machine& machine = machines_.emplace_back();
+  expect_refusal({"serve", machine.directory.get_path() / "pool", "--size=256M", "--threads=1",
+                  fmt::format("--machines={}", fmt::join(listed_addresses_, ",")),
+                  "--this-machine=" + machine.address},
+                 "--size cannot change an existing pool");
+}
+
+TEST_F(MachineTest, EmptyServerWithAnotherListRejoinsIfNoMachineAnswersAtItsStart) {
+  start_pool(3, 1);
+  change_pool("add", {3});
+  machines_[2].destroy_machine();
+  listed_addresses_.clear();
+  for (const size_t index : {2, 0, 1, 3}) listed_addresses_.push_back(machines_[index].address);
+  for (const size_t index : {0, 1, 3}) machines_[index].server.send_signal(SIGSTOP);
+  start_machine(2);
+  for (const size_t index : {0, 1, 3}) machines_[index].server.send_signal(SIGCONT);
+  wait_until_redundant();
 }
 
 MachineTable make_table(size_t machine_count) {

@@ -97,14 +97,16 @@ Result<void> check_new_pool_options(const Superblock& superblock, const MakePool
 
 // Unlike the other options for a new pool, the partition count determines the files of each
 // machine.
-Result<void> check_partition_count(const Superblock& superblock, const ServeArguments& arguments) {
-  const RingOptions& ring = arguments.ring;
-  if (ring.machines.empty() || superblock.partitions.count == ring.partition_count) return {};
+Result<void> check_partition_count(const Superblock& superblock, const ServeArguments& arguments,
+                                   const MachineTable& table) {
+  const size_t count = arguments.new_pool.partition_count <= 1 ? table.partitions.size()
+                                                               : arguments.new_pool.partition_count;
+  if (superblock.partitions.count == count) return {};
   if (superblock.is_partitioned()) {
     return make_error(EINVAL,
                       "the pool has {0} partitions, not {1}; start again without --partitions, or "
                       "with --partitions {0}",
-                      superblock.partitions.count, ring.partition_count);
+                      superblock.partitions.count, count);
   }
   if (arguments.new_pool.partition_count <= 1) return {};
   return make_error(EINVAL,
@@ -155,6 +157,10 @@ Result<int> serve_ring(ServeArguments& arguments, const TokenKey& key) {
   TRY(record.load_table(arguments.ring, key));
   if (arguments.new_pool.partition_count <= 1)
     arguments.ring.partition_count = static_cast<uint32_t>(record.get_table().partitions.size());
+  arguments.options.check_superblock = [&](const Superblock& superblock) -> Result<void> {
+    TRY(check_partition_count(superblock, arguments, record.get_table()));
+    return check_new_pool_options(superblock, arguments.new_pool);
+  };
   ReplicaGroup group;
   RingMachine machine(arguments.ring, arguments.options, key, record, group);
   const std::vector<ReplicaServiceOptions> replicas = machine.plan_first_replicas();
@@ -208,8 +214,7 @@ Result<int> run_serve(ServeArguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);
   TRY(raise_descriptor_limit());  // Every host has up to a few dozen connections.
   arguments.options.path = arguments.pool_path;
-  arguments.options.check_superblock = [&arguments](const Superblock& superblock) -> Result<void> {
-    TRY(check_partition_count(superblock, arguments));
+  arguments.options.check_superblock = [&arguments](const Superblock& superblock) {
     return check_new_pool_options(superblock, arguments.new_pool);
   };
   arguments.options.server.process = std::make_shared<ServerProcess>();

@@ -14,6 +14,9 @@ struct MachineMessageFields {
   uint64_t process_id = 0;
   uint64_t pool_id = 0;     // Of the machine's files or of its table. 0 without either.
   uint64_t free_bytes = 0;  // In the directory of its files.
+  // In a request, the command that asks for the machine's change lock, or 0. In a reply, its owner.
+  uint64_t command_id = 0;
+  uint64_t lease_milliseconds = 0;  // Only in a request. 0 releases the lock.
 };
 
 // The body of kMachineRequest and of kMachineReply. The machine merges the request's table into its

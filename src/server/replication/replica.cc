@@ -75,6 +75,13 @@ ReplicaStatus Replica::get_status() const {
                         .active_level = load_active_level(),
                         .table_version = assignment_.table_version,
                         .is_leaving = assignment_.is_leaving}};
+  // A ticket ends when its machine is removed and stopped, or when the port of its replica closes.
+  if (status.has_valid_ticket != 0 && run_ && run_->backup_log_ && assignment_.table_version != 0) {
+    const Ticket& ticket = tickets_.get_latest_ticket();
+    status.has_valid_ticket =
+        run_->backup_log_->get_acknowledged_ticket() == ticket.id &&
+        std::ranges::count(environment_.list_arbiters(), ticket.arbiter_address) != 0;
+  }
   status.is_durable = file_.log != nullptr;
   if (role_ == ReplicaRole::kUnassigned && record_.is_complete() && record_.term != 0)
     status.history_end = load_latest_position(file_.memory) + 1;

@@ -9,6 +9,7 @@
 #include "common/units.h"
 #include "pool/remote/replicas/machine_client.h"
 #include "server/durable/durable_file.h"
+#include "tools/replicas/change_lock.h"
 
 namespace poolfs {
 namespace {
@@ -31,6 +32,21 @@ bool is_current(const MemberReport& member, const ReplicaReport& replica) {
          (&*replica.status == member.find_primary() || &*replica.status == member.find_backup());
 }
 
+// Until a table is recorded, the placement follows from the order of the URL's machines.
+Result<void> check_member_order(std::span<const MemberReport> members) {
+  for (size_t index = 0; index < members.size(); ++index) {
+    for (const auto& [address, status] : members[index].replicas) {
+      if (!status || !status->identity.is_known() || status->identity.member_index == index)
+        continue;
+      return make_error(EINVAL,
+                        "{} has partition {}, but the URL gives it partition {}; list all "
+                        "machines in the order of `--machines`",
+                        address, status->identity.member_index, index);
+    }
+  }
+  return {};
+}
+
 // A machine may have been replaced under a new name, and a URL may name a machine differently than
 // its server does.
 Result<MachineTable> discover_table(const PoolUrl& url, const TokenKey& key) {
@@ -44,6 +60,7 @@ Result<MachineTable> discover_table(const PoolUrl& url, const TokenKey& key) {
                       "the pool has no partitions; create a new pool, and copy the files with "
                       "`poolfs export` and `import`");
   }
+  TRY(check_member_order(members));
   MachineTable table = TRY(make_initial_table(url.machines, primary->identity.member_count));
   table.pool_id = primary->identity.pool_id;
   std::map<std::string, std::string> current_addresses;
@@ -146,8 +163,7 @@ Result<uint64_t> check_partitions(const MachineTable& table, const TokenKey& key
          (primary.is_durable != 0 ? compute_log_capacity(size) : 0);
 }
 
-Result<void> check_change(const MachineTable& table, const TokenKey& key,
-                          const MachineChange& change) {
+Result<void> check_machine_count(const MachineTable& table, const MachineChange& change) {
   const std::vector<std::string> machines = change.list_final_machines(table);
   if (machines.size() < kMinRingSize) {
     return make_error(EINVAL,
@@ -162,6 +178,13 @@ Result<void> check_change(const MachineTable& table, const TokenKey& key,
         "with more --partitions, and copy the files with `poolfs export` and `import`",
         machines.size(), table.partitions.size());
   }
+  return {};
+}
+
+Result<void> check_change(const MachineTable& table, const TokenKey& key,
+                          const MachineChange& change) {
+  TRY(check_machine_count(table, change));
+  const std::vector<std::string> machines = change.list_final_machines(table);
   const uint64_t replica_size = TRY(check_partitions(table, key));
   auto move_counts = TRY(count_planned_moves(table, change));
   const auto replies = exchange_machine_tables(machines, key, {});
@@ -205,6 +228,8 @@ class MachineChanger {
       if (moving != table_.partitions.end()) {
         TRY(poll_move(moving - table_.partitions.begin()));
       } else if (const std::optional<ReplicaMove> move = plan_next_move(table_, change_)) {
+        // Another command may have run while this one was paused beyond its leases.
+        TRY(check_machine_count(table_, change_));
         begin_move(table_, *move);
       } else if (is_pool_redundant()) {
         return table_;
@@ -232,7 +257,12 @@ class MachineChanger {
 
   bool is_pool_redundant() const {
     const std::vector<MemberReport> members = fetch_member_reports({table_.list_members()}, key_);
-    const auto member = std::ranges::find_if_not(members, &MemberReport::is_redundant);
+    // With an earlier table, a pair may have a removed machine as its arbiter.
+    const auto member = std::ranges::find_if_not(members, [&](const MemberReport& report) {
+      return report.is_redundant() &&
+             std::min(report.find_primary()->table_version, report.find_backup()->table_version) >=
+                 table_.get_version();
+    });
     if (member == members.end()) return true;
     wait_for_next_poll(
         fmt::format("waiting until partition {} is redundant", member - members.begin()));
@@ -306,6 +336,9 @@ Result<MachineTable> load_machine_table(const PoolUrl& url, const TokenKey& key)
 
 Result<MachineTable> change_machines(const PoolUrl& url, const TokenKey& key, MachineChange change,
                                      const ChangeObserver& observer) {
+  const ChangeLock lock(TRY(load_machine_table(url, key)).list_machines(), key, [&] {
+    observer.show_progress("waiting for another `poolfs machine` command");
+  });
   MachineTable table = TRY(load_machine_table(url, key));
   for (std::string& machine : change.added_machines)
     machine = TRY(resolve_added_machine(machine, key));

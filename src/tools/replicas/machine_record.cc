@@ -49,7 +49,9 @@ Result<void> MachineRecord::load_table(const RingOptions& ring, const TokenKey& 
   own_machine_ = TRY(find_listed_machine(ring));
   if (const auto superblock = find_stored_superblock(path_))
     pool_id_ = superblock->geometry.hash_seed;
-  if (const Result<void> result = merge_table(TRY(read_stored_table())); !result)
+  const MachineTable stored_table = TRY(read_stored_table());
+  set_pool_id(stored_table.pool_id);
+  if (const Result<void> result = merge_table(stored_table); !result)
     return make_error(EXDEV, "{}: {}; remove it", table_path_, result.error().message);
   for (const std::vector<std::string>& machines : {table_.list_machines(), ring.machines}) {
     for (const auto& reply : exchange_machine_tables(machines, key, {}, kStartGracePeriod)) {
@@ -69,11 +71,18 @@ Result<MachineTable> MachineRecord::choose_initial_table(const RingOptions& ring
   Result<MachineTable> listed_table = plan_initial_table(ring);
   const bool is_listed = listed_table && has_own_machine(*listed_table);
   if (is_listed && pool_id_ != 0) return listed_table;
-  // A machine that is to be added waits, also if its own list has it.
+  // A machine that is removed, or is to be added, waits, also if its own list has it.
+  bool is_waiting = ignored_table_.is_recorded();
   for (const auto& reply : exchange_machine_tables(ring.machines, key, {}, kStartGracePeriod)) {
     if (!reply || reply->pool_id == 0 || reply->table.is_recorded() || pool_id_ != 0) continue;
     const bool has_same_size = reply->table.list_machines().size() == ring.machines.size();
     if (!has_own_machine(reply->table) && !(is_listed && has_same_size)) return reply->table;
+    is_waiting &= reply->pool_id == ignored_table_.pool_id;
+  }
+  if (is_waiting) {
+    MachineTable table = ignored_table_;
+    table.pool_id = 0;
+    return table;
   }
   if (is_listed || !listed_table) return listed_table;
   return make_error(EINVAL,
@@ -98,9 +107,28 @@ std::string MachineRecord::get_own_machine() {
   return own_machine_;
 }
 
-Result<void> MachineRecord::merge_table(const MachineTable& table) {
-  const std::scoped_lock lock(mutex_);
+bool MachineRecord::is_listed_in(const MachineTable& table) {
+  std::unique_lock lock(mutex_);
+  const std::string own_machine = own_machine_;
+  lock.unlock();
+  return std::ranges::any_of(table.list_machines(), [&](const std::string& machine) {
+    return own_machine.empty() ? is_unnamed_machine(machine) : machine == own_machine;
+  });
+}
+
+Result<void> MachineRecord::merge_table(MachineTable table) {
   if (!table.is_recorded()) return {};
+  std::unique_lock lock(mutex_);
+  if (pool_id_ == 0) {
+    std::ignore = table.merge_table(ignored_table_);  // `table` may precede this machine's removal.
+    lock.unlock();
+    const bool is_listed = is_listed_in(table);
+    lock.lock();
+    if (!is_listed && pool_id_ == 0) {
+      ignored_table_ = table;
+      return {};
+    }
+  }
   if (pool_id_ != 0 && table.pool_id != pool_id_) {
     return make_error(EXDEV, "has another pool, with ID {:016x} instead of {:016x}", table.pool_id,
                       pool_id_);
@@ -120,10 +148,17 @@ Result<ByteBuffer> MachineRecord::handle_request(const Frame& frame) {
   std::error_code error;
   const auto space = std::filesystem::space(path_.parent_path(), error);
   std::unique_lock lock(mutex_);
-  MachineMessage reply{
-      {.process_id = process_id_, .pool_id = pool_id_, .free_bytes = error ? 0 : space.available},
-      own_machine_,
-      table_};
+  const auto now = std::chrono::steady_clock::now();
+  if (request.command_id == lock_owner_id_ || now >= lock_expiry_time_) {
+    lock_owner_id_ = request.command_id;
+    lock_expiry_time_ = now + std::chrono::milliseconds(request.lease_milliseconds);
+  }
+  MachineMessage reply{{.process_id = process_id_,
+                        .pool_id = pool_id_,
+                        .free_bytes = error ? 0 : space.available,
+                        .command_id = lock_owner_id_},
+                       own_machine_,
+                       table_};
   lock.unlock();
   if (reply.machine.empty() && is_unnamed_machine(request.machine)) reply.machine = request.machine;
   return encode_machine_message(FrameType::kMachineReply, reply);
@@ -143,6 +178,7 @@ Result<MachineTable> MachineRecord::read_stored_table() const {
 }
 
 Result<void> MachineRecord::store_table(const MachineTable& table) const {
+  if (read_stored_table() == table) return {};  // The file system may be full.
   const std::string text = encode_machine_table(table);
   std::string temporary_path = table_path_ + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));

@@ -19,15 +19,17 @@ class MachineRecord {
   MachineTable get_table();
   // HOST:PORT. Empty while this machine is neither listed nor named by --this-machine.
   std::string get_own_machine();
-  // Fails with EXDEV for a table of another pool.
-  Result<void> merge_table(const MachineTable& table);
+  // Fails with EXDEV for a table of another pool. A machine without a pool ignores every table that
+  // does not list it, since the sender may have left this machine's pool for another one.
+  Result<void> merge_table(MachineTable table);
   // For the pool of this machine's files.
   void set_pool_id(uint64_t pool_id);
-  // Writes the file POOL.machines.
+  // Writes the file POOL.machines, unless that has `table`.
   Result<void> store_table(const MachineTable& table) const;
 
  private:
   Result<ByteBuffer> handle_request(const Frame& frame);
+  bool is_listed_in(const MachineTable& table);
   Result<MachineTable> read_stored_table() const;
   Result<MachineTable> choose_initial_table(const RingOptions& ring, const TokenKey& key);
 
@@ -38,6 +40,9 @@ class MachineRecord {
   MachineTable table_;
   std::string own_machine_;
   uint64_t pool_id_ = 0;
+  MachineTable ignored_table_;  // The latest that merge_table() has ignored.
+  uint64_t lock_owner_id_ = 0;  // See change_lock.h.
+  std::chrono::steady_clock::time_point lock_expiry_time_;
 };
 
 // The address of a machine without a name.

@@ -28,9 +28,7 @@ void update_arbiters(const ReplicaGroup::Services& services) {
     for (const auto& [owner, address] : peers) {
       if (owner != service.get()) addresses.push_back(address);
     }
-    std::ranges::copy(service->list_arbiters(), std::back_inserter(addresses));
-    service->visit_server(
-        [&](MemoryServer& server) { server.get_replica()->set_arbiters(addresses); });
+    service->update_arbiters(std::move(addresses));
   }
 }
 

@@ -8,6 +8,7 @@
 #include "format/level_word.h"
 #include "pool/pool_url.h"
 #include "pool/remote/remote_pool.h"
+#include "pool/remote/replicas/machine_client.h"
 #include "tools/replicas/exclusion_check.h"
 #include "tools/replicas/replica_storage.h"
 
@@ -36,6 +37,12 @@ bool has_excess_bytes(const ReplicaStatusFields& status, const ReplicaStatusFiel
          identity == peer.identity && status.role == ReplicaRole::kUnassigned;
 }
 
+bool has_recorded_table(const PoolUrl& url, const TokenKey& key) {
+  return std::ranges::any_of(
+      exchange_machine_tables(url.machines, key, {}),
+      [](const Result<MachineMessage>& reply) { return reply && reply->table.is_recorded(); });
+}
+
 }  // namespace
 
 Result<bool> check_reported_level(const ReplicaServiceOptions& options, const TokenKey& key) {
@@ -56,9 +63,10 @@ ReplicaServiceOptions ReplicaService::get_options() {
   return options_;
 }
 
-std::vector<std::string> ReplicaService::list_arbiters() {
+void ReplicaService::update_arbiters(std::vector<std::string> addresses) {
   const std::scoped_lock lock(mutex_);
-  return options_.arbiter_addresses;
+  std::ranges::copy(options_.arbiter_addresses, std::back_inserter(addresses));
+  if (server_) server_->get_replica()->set_arbiters(std::move(addresses));
 }
 
 void ReplicaService::update_options(ReplicaServiceOptions options) {
@@ -67,7 +75,9 @@ void ReplicaService::update_options(ReplicaServiceOptions options) {
   if (server_) apply_assignment();
 }
 
+// The arbiters come first, so that no status has the new table version with an earlier arbiter.
 void ReplicaService::apply_assignment() {
+  server_->get_replica()->set_arbiters(options_.arbiter_addresses);
   server_->get_replica()->set_assignment({options_.peer_address, options_.prefers_primary_role,
                                           options_.table_version, options_.is_leaving});
 }
@@ -114,7 +124,6 @@ Result<void> ReplicaService::restart_server() {
   ServerOptions server_options = options_.server;
   if (stored.pool) server_options.paged_regions = TRY(list_paged_regions(*stored.pool));
   server_ = TRY(MemoryServer::start_replica(stored.pool, server_options, key_, configuration));
-  server_->get_replica()->set_arbiters(options_.arbiter_addresses);
   apply_assignment();
   return {};
 }
@@ -211,6 +220,11 @@ Result<void> ReplicaService::check_configured_peer(const ReplicaStatus& status,
     result = peer == peers.end() ? Result<void>() : check_peer(status, *peer->status);
   }
   if (result) return {};
+  // A recorded table will replace the placement that a replica without a file has from --machines.
+  if (status.record.state == FileState::kAbsent && has_recorded_table(options_.pool_url, key_)) {
+    std::this_thread::sleep_for(kCreationRetryDelay);
+    return {};
+  }
   // Of two servers that disagree, only the later one exits.
   return make_error(was_peer_absent_ ? EAGAIN : result.error().code, "{}: peer {}: {}",
                     options_.path.string(), options_.peer_address, result.error().message);

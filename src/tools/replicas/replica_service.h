@@ -38,7 +38,8 @@ class ReplicaService {
 
   // All public functions are thread-safe.
   ReplicaServiceOptions get_options();
-  std::vector<std::string> list_arbiters();
+  // The arbiters become `addresses` and those of the options.
+  void update_arbiters(std::vector<std::string> addresses);
   const TokenKey& get_key() const { return key_; }
   // The path and the own address must stay the same.
   void update_options(ReplicaServiceOptions options);

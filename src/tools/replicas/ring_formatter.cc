@@ -28,7 +28,10 @@ Result<bool> RingFormatter::try_formatting(const std::vector<MemberAddresses>& m
     return fetch_member_report(addresses, key, {.is_from_server = true}).find_primary() != nullptr;
   };
   const RemotePoolOptions pool_options{.reconnect_timeout = kReconnectTimeout};
-  if (!has_primary(members[0])) return false;
+  const MemberReport report = fetch_member_report(members[0], key, {.is_from_server = true});
+  if (report.find_primary() == nullptr) return false;
+  // The machines of this pool have changed, so it is formatted, and `members` is outdated.
+  if (report.find_primary()->table_version != 0) return true;
   const auto first_member = TRY(open_remote_pool(format_member_url(members[0]), key, pool_options));
   if (!TRY(is_pool_unformatted(*first_member))) return true;
   if (!std::ranges::all_of(members, has_primary)) return false;

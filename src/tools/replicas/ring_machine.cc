@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/thread/interruptible_sleep.h"
+#include "pool/remote/remote_pool.h"
 #include "pool/remote/replicas/machine_client.h"
 #include "tools/replicas/replication_report.h"
 
@@ -75,11 +76,29 @@ std::shared_ptr<ReplicaService> RingMachine::add_replica(const ReplicaServiceOpt
 }
 
 Result<void> RingMachine::start_servers(std::span<const ReplicaServiceOptions> replicas) {
-  if (table_.is_recorded()) TRY(record_.store_table(table_));
+  if (replicas.empty()) TRY(check_pool_options());
+  if (table_.is_recorded()) store_table();
   for (const ReplicaServiceOptions& options : replicas) TRY(add_replica(options)->restart_server());
   if (replicas.empty()) spdlog::info("has no replica, and waits for `poolfs machine add`");
   if (table_.is_recorded()) report_unused_files();
   return ensure_own_port_open();
+}
+
+// A machine that would refuse its first replica must exit before a command can add it.
+Result<void> RingMachine::check_pool_options() const {
+  for (const MemberReport& member :
+       fetch_member_reports({table_.list_members()}, key_, {.is_from_server = true})) {
+    for (const auto& [address, status] : member.replicas) {
+      if (!status || !status->is_serving()) continue;
+      const Result<Superblock> superblock =
+          RemotePool::open_url(format_member_url({address}), key_,
+                               {.reconnect_timeout = std::chrono::seconds(2)})
+              .and_then([](const auto& pool) { return fetch_unchecked_superblock(*pool); });
+      if (superblock && has_valid_checksum(*superblock))
+        return common_options_.check_superblock(*superblock);
+    }
+  }
+  return {};
 }
 
 void RingMachine::report_unused_files() const {
@@ -102,9 +121,14 @@ Result<void> RingMachine::ensure_own_port_open() {
   return {};
 }
 
-void RingMachine::apply_table() {
+// Without the file, the next start gets the table from another machine.
+void RingMachine::store_table() const {
   if (const Result<void> result = record_.store_table(table_); !result)
     spdlog::error("{}", describe_error(result.error()));
+}
+
+void RingMachine::apply_table() {
+  store_table();
   own_machine_ = record_.get_own_machine();
   for (const RunningReplica& replica : replicas_) {
     if (replica.partition_index < table_.partitions.size())
@@ -112,12 +136,22 @@ void RingMachine::apply_table() {
   }
 }
 
+bool RingMachine::is_leaving(const RunningReplica& replica) const {
+  return replica.partition_index >= table_.partitions.size() ||
+         std::ranges::count(table_.partitions[replica.partition_index].replicas, replica.site) == 0;
+}
+
 // Rule 24. An unchanged state ID proves that the two copies are other replicas.
 bool RingMachine::try_remove_replica(RunningReplica& replica) {
+  const auto status = is_leaving(replica) ? get_replica_status(*replica.service) : std::nullopt;
+  // A server that has reached no machine at its start has guessed the placement from --machines.
+  if (status && status->record.state == FileState::kAbsent) {
+    if (!replica.service->try_stop_server(status->state_id)) return false;
+    group_.remove_service(replica.service);
+    return true;
+  }
   if (replica.partition_index >= table_.partitions.size()) return false;
   const PartitionAssignment& assignment = table_.partitions[replica.partition_index];
-  const bool is_leaving = std::ranges::count(assignment.replicas, replica.site) == 0;
-  const auto status = is_leaving ? get_replica_status(*replica.service) : std::nullopt;
   const auto now = std::chrono::steady_clock::now();
   if (!status || !status->is_idle()) {
     replica.removal_time.reset();
@@ -156,7 +190,7 @@ Result<void> RingMachine::follow_table(const std::stop_token& stop_token) {
       const auto& sites = table_.partitions[index].replicas;
       const auto site = std::ranges::find(sites, own_machine_, &ReplicaSite::machine);
       // A machine never has two replicas of a partition, not even an outdated one.
-      if (site != sites.end() &&
+      if (site != sites.end() && !has_file_index(site->file_index) &&
           std::ranges::count(replicas_, index, &RunningReplica::partition_index) == 0) {
         add_replica(plan_replica(index, *site));
       }
@@ -171,7 +205,10 @@ void RingMachine::poll_other_machines(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "table-poller");
   for (uint64_t index = generate_random_id(); sleep_unless_stopped(kTablePollPeriod, stop_token);
        ++index) {
-    const std::vector<std::string> machines = record_.get_table().list_machines();
+    const MachineTable table = record_.get_table();
+    std::vector<std::string> machines = table.list_machines();
+    // The table of a waiting machine may be that of another pool.
+    if (!table.is_recorded()) std::ranges::copy(ring_.machines, std::back_inserter(machines));
     const auto reply =
         exchange_machine_table(machines[index % machines.size()], key_, {}, stop_token);
     if (reply) std::ignore = record_.merge_table(reply->table);

@@ -30,7 +30,10 @@ class RingMachine {
   ReplicaServiceOptions plan_replica(uint32_t partition_index, const ReplicaSite& site) const;
   bool has_file_index(uint32_t file_index) const;
   std::shared_ptr<ReplicaService> add_replica(const ReplicaServiceOptions& options);
+  Result<void> check_pool_options() const;
+  void store_table() const;
   void apply_table();
+  bool is_leaving(const RunningReplica& replica) const;
   bool try_remove_replica(RunningReplica& replica);
   Result<void> ensure_own_port_open();
   void report_unused_files() const;
