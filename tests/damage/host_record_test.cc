@@ -115,9 +115,11 @@ TEST_F(HostRecordTest, DamagedOwnerWordIsReported) {
 
 // Its next owner would repeat transaction IDs, and with them inode numbers.
 TEST_F(HostRecordTest, StatusWordWithALowerSequenceIsSkipped) {
-  const PoolOffset status = layout_.get_status_word(free_worker_);
+  REQUIRE(join_host().write_file("earlier", "content"));
+  const PoolOffset status = layout_.get_status_word(layout_.get_worker(kFreeHost, 0));
   const uint64_t sequence =
       get_transaction_sequence(get_transaction_id(editor_.get_object<Word>(status)));
+  ASSERT_NE(sequence, 0U);
   flip_bit(status, kFirstStateBit + 2 + std::countr_zero(sequence));
   expect_service(kFreeHost);
   EXPECT_THAT(list_errors(), Contains(HasSubstr("status word of worker")));

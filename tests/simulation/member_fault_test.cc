@@ -143,28 +143,51 @@ class MemberFaultTest : public testing::TestWithParam<uint32_t> {
     }
   }
 
-  // The name is on the member under test, and the inode and its blocks are on two different
-  // members. So the commit writes that member and another, and raises a high-water mark.
-  static Scenario::Action prepare_publication_on_member(Scenario& scenario) {
+  // Its name is on the member under test.
+  static Operation make_publication_on_member(const Scenario& scenario) {
     Operation publication = make_object_publication(scenario);
     for (size_t index = 1; hash_name_to_partition(scenario.cluster.get_layout(), publication.inode,
                                                   publication.name) != PartitionIndex{GetParam()};
          ++index) {
       publication.name = get_test_name(index);
     }
-    return scenario.make_victim_action(std::move(publication));
+    return publication;
+  }
+  // Gives that name an inode on another member. So a commit that replaces it writes both members,
+  // and raises a high-water mark.
+  static void publish_inode_on_other_member(Scenario& scenario) {
+    const Operation publication = make_publication_on_member(scenario);
+    InodeNumber inode{};
+    do {
+      scenario.execute_checked(scenario.victim, publication);
+      inode = scenario
+                  .execute_checked(scenario.victim,
+                                   make_operation(kLookup, publication.inode, publication.name))
+                  .outcome.attributes.inode;
+    } while (scenario.cluster.get_layout().get_home_partition(inode) == PartitionIndex{GetParam()});
+  }
+  static Scenario::Action prepare_publication_on_member(Scenario& scenario) {
+    return scenario.make_victim_action(make_publication_on_member(scenario));
+  }
+  static Scenario::Action prepare_read_on_member(Scenario& scenario) {
+    const Operation publication = make_publication_on_member(scenario);
+    scenario.execute_checked(scenario.survivor, publication);
+    return scenario.make_victim_action(
+        make_path_operation(kReadPath, {"n6", "n2", publication.name}));
   }
 
   // The member returns to its state before `prepare`. A new host has seen none of the lost batches.
   // It must be refused, or else read correct bytes, also after the victim has resumed its call.
   // Returns the outcomes of its joins.
-  static std::set<bool> explore_rollback_points(const Scenario::Preparation& prepare) {
+  static std::set<bool> explore_rollback_points(const Scenario::Preparation& prepare,
+                                                const std::function<void(Scenario&)>& set_up = {}) {
     std::set<bool> join_outcomes;
     bool is_stopped = true;
     for (uint64_t access_index = 0; is_stopped && !HasFailure(); access_index += kSamplingPeriod) {
       SCOPED_TRACE(fmt::format("pause before access {}", access_index));
       Scenario scenario = make_scenario();
       create_cache_tree(scenario);
+      if (set_up) set_up(scenario);
       Cluster& cluster = scenario.cluster;
       Process& victim = scenario.victim_host.process;
       const std::vector<std::byte> copy = get_server(scenario).copy_member();
@@ -201,8 +224,11 @@ TEST_P(MemberFaultTest, Paused) {
 
 TEST_P(MemberFaultTest, RolledBack) {
   EXPECT_EQ(explore_rollback_points(prepare_write).size(), 2U);
-  EXPECT_EQ(explore_rollback_points(prepare_publication_on_member).size(), 2U);
-  EXPECT_EQ(explore_rollback_points(prepare_first_read), std::set{false});
+  EXPECT_EQ(
+      explore_rollback_points(prepare_publication_on_member, publish_inode_on_other_member).size(),
+      2U);
+  EXPECT_EQ(explore_rollback_points(prepare_read_on_member, publish_inode_on_other_member),
+            std::set{false});
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, MemberFaultTest, testing::Range(0U, kMemberCount));

@@ -81,10 +81,9 @@ TEST_F(FullPartitionTest, OperationEvictsOnlyWhereItLacksSpace) {
   constexpr size_t kSpreadCount = 80;
   for (size_t index = 0; index < kSpreadCount; ++index)
     REQUIRE(publish_file(std::to_string(index)));
-  make_directory(make_directory(make_directory(make_directory(tree_, "a"), "b"), "c"), "local");
-  // Each long name takes a block of the directory's partition.
+  // Names with one stem share a partition, and each long name takes a block there.
   for (size_t index = 0; index < 4 * kBlockCount; ++index)
-    REQUIRE(publish_file(fmt::format("a/b/c/local/{:0200}", index)));
+    REQUIRE(publish_file(fmt::format("{:024}.{:0175}", 0, index)));
   EXPECT_LT(get_remaining_fraction(kSpreadCount, paths_.size()), 0.5);
   // They are the oldest files, but only one in kPartitionCount is in the full partition.
   EXPECT_GT(get_remaining_fraction(0, kSpreadCount), 0.7);
