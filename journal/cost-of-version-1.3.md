@@ -50,3 +50,24 @@ The cause of the 3% was not isolated. The candidates are the indirect call of th
 
 An earlier run of this comparison, at 485d47f3, had only 168 to 173 in the second row. The listener's own measurements, of CPU time on a loaded machine, had shown a gain.
 One epoll instance woke arbitrary threads on other CPUs, which only an idle machine reveals. Since 9a9ebafa, a busy connection has its own thread.
+
+## With partitions as the default
+
+The same method, with a pool of 4 GiB. 19255a7 stripes its four servers, and 8f0eba0f partitions them. Latencies are the p99 of a publish and of a hit in ms, through mounts at 4,000 operations/s.
+
+| | Clients of each host | 19255a7 | 8f0eba0f |
+|---|--:|--:|--:|
+| Mapped, mount | 4 | 45.1 to 45.7 | 45.3 to 46.0 |
+| Mapped, HTTP | 4; 16 | 432 to 451; 355 to 381 | 444 to 464; 384 to 411 |
+| One server, mount | 4 | 19.5 to 20.0 | 19.5 to 20.2 |
+| One server, HTTP | 4; 16 | 79 to 81; 84 | 91 to 92; 97 to 100 |
+| Four servers, mount | 4 | 18.6 to 19.2 | 18.6 to 19.0 |
+| Its latencies | | 3.7 to 3.9; 2.1 | 3.7 to 4.1; 2.3 to 2.4 |
+| Four servers, HTTP | 4; 16 | 72 to 73; 78 to 79 | 118 to 121; 117 to 121 |
+| Two copies, mount | 4 | 9.2 to 9.3 | 10.0 to 10.8 |
+| Its latencies | | 6.8 to 7.9; 3.7 to 4.0 | 5.9 to 6.8; 3.5 to 3.8 |
+| Two copies, HTTP | 4; 16 | 27; 33 to 34 | 37 to 39; 56 to 57 |
+
+The mounts rename between partitions in three of four publishes. Their p99 is at most the earlier one with two copies, and 4% and 9% higher at the median with one.
+A rename between partitions still waits for its cleanup, which is one of about 14 round trips of such a publish. I did not move that to the background.
+A thread for it would race the caller's next request, which then meets the write intents and pays more than it saved. It needs a connection that can send a batch without waiting for its reply.

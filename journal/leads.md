@@ -68,12 +68,17 @@ The classes and attempts are recorded by area: [names](leads-of-names.md), [page
 - Under `poolfs run`, a program with both `__asan_default_options` and its own `ASAN_OPTIONS` must add `verify_asan_link_order=0`.
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. A process whose connection has failed uses the mount until the next mount event.
 - Each stalled upload, and each stalled download of up to 2 MiB, keeps up to 4 MiB in the daemon until the idle timeout. `poolfs go-cache` holds a whole output in memory.
+- `machine add` does not notice beforehand that a target's port is in use. The move then waits, and that server cannot restart (seen once, without a script).
+- In a durable ring, the stall timeouts of one disk's files add up, so a call can take 4 s (2 of 6 stalls).
+- `tests/history/run POOLFS replicated --size=200M --fill=yes` reports an unexpected EFAULT on the full pool, also with 6fea724f. The cause was not examined.
 
 ## Not tested
 
-Real DAX devices and their write-back order, `check-fabric` on them, `poolfs-gateway@.service`, and a power loss with files on disk. Nx and Turborepo have only protocol tests.
+Real DAX devices and their write-back order, `check-fabric` on them, `poolfs-gateway@.service`, and a durable pool under a memory limit.
 CI runs nearly all regression scripts only on the machine's own kernel.
 
 ## Unexplained
 
+- `cache/racing_uploads_evict_half_of_full_pool` failed once at a load average of 250: 1,107 of 1,660 entries remained.
+- In one of about 35 silent failovers, one request of a healthy gateway had not returned after 13 s. That was before writes [released their writers](writers-during-failover.md), and there is no stack.
 - One of four remote daemons unmounted by itself 5 s after its start, as it does after SIGTERM, in one run of `cache/saturated_hosts_miss_budget`. Other tests ran outside namespaces on that machine, so a signal to a reused process ID is possible.

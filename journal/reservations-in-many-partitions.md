@@ -30,4 +30,4 @@ Four gateways at 200 operations/s each, with 32 partitions and the same space fo
 | Before | 448 | 148 |
 | After | 386 | 128 |
 
-The three changes were not measured separately. Loopback hides the cold workers, since one worker suffices there. [The runs on separate machines](partitions-on-machines.md) have the effect on latency.
+The three changes were not measured separately. Loopback hides the cold workers, since one worker suffices there. [With 1,000 hosts](partitions-on-machines.md), the median publish went from five times a hit to twice, in two runs on different machines.
