@@ -107,3 +107,9 @@ A power loss is a partition followed by SIGKILL, so that no peer gets a reset. T
 
 `access/cut_off_unprivileged_daemon_grants_flock` ended with ESTALE in its set-up, in one of three whole runs. By its logs, the mapped host opened the removed directory only after its first `flock` had waited for
 the remote hosts to expire. An expired host's hazard slots are ignored, and an `O_PATH` descriptor has none, so the directory could be freed, as documented. The script now opens all directories before the first `flock`. Its assertions are the same.
+
+## A gRPC test failed after it had passed
+
+Under ASan, `GrpcListenerTest.ReloadsTheCertificate` printed `PASSED` and exited with 1, without a report. Run directly, it failed so in 4 of about 50 runs, with "Tracer caught signal 11".
+I first suspected gRPC's threads at the exit. It is a known fault of the sanitizer's runtime: its interceptor of `__tls_get_addr` assumes a header of an old glibc before any block at a certain offset in its page.
+With `intercept_tls_get_addr=0`, 120 of 120 runs passed. The leak check stays on.
