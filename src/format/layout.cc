@@ -265,6 +265,14 @@ Result<Geometry> plan_partitioned_geometry(uint64_t pool_size, const FormatOptio
                    std::clamp<uint64_t>(
                        max_worker_count / partition_options.max_hosts, 2,
                        std::clamp<uint64_t>(kMaxWorkerCount / partition_options.max_hosts, 2, 8)));
+  // The records of removal logs count as used, so long logs would hide which partition is fullest.
+  if (options.record_count != 0 && options.record_count < partition_options.max_entries) {
+    const uint64_t worker_count =
+        uint64_t{partition_options.max_hosts} * partition_options.workers_per_host;
+    partition_options.removal_log_capacity =
+        choose_count(options.removal_log_capacity,
+                     std::clamp<uint64_t>(options.record_count / (worker_count * 16), 8, 4096));
+  }
   auto result = plan_geometry(partition_size, partition_options);
   if (!result && result.error().code == ENOSPC) {
     return add_error_context(fmt::format("each of {} partitions", count), result.error());
