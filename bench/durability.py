@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Compares a durable server with one in memory, with nginx and with fio. See docs/durability.md.
+"""Compares a durable server with one in memory, with nginx and with fio. See
+docs/operations/durability.md.
 
 Needs root, nginx and fio. The load goes through `poolfs gateway`, which has no memory limit.
 """

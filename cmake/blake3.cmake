@@ -1,5 +1,5 @@
 # Debian 12 has no libblake3. Its package of the Rust crate includes the authors' C library as
-# source, and depends on no Rust compiler. See journal/bazel-over-http.md.
+# source, and depends on no Rust compiler. See journal/cache/bazel-over-http.md.
 enable_language(C ASM)
 file(GLOB blake3_directories /usr/share/cargo/registry/blake3-*/c)
 find_path(BLAKE3_SOURCE_DIRECTORY blake3_dispatch.c HINTS ${blake3_directories} REQUIRED

@@ -1,7 +1,7 @@
 /*
  * Removal of an attached image, whose name kernels cache without a timeout. A kernel has the name
  * cached only while the name exists, even if its host was declared dead. A host that was never
- * recovered has it cached only while the image's blocks exist. See journal/images.md.
+ * recovered has it cached only while the image's blocks exist. See journal/cache/images.md.
  *
  * verify: -DHOST_COUNT=2 -DREMOVER_COUNT=1
  * verify: -DHOST_COUNT=1 -DREMOVER_COUNT=2

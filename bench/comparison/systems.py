@@ -133,7 +133,7 @@ def start_cluster(directory: Path, host_count: int, options: list[str],
 @contextlib.contextmanager
 def start_poolfs(directory: Path, mount_count: int, features: list[str],
                  binary: Path) -> Iterator[Mounts]:
-    """The features "pinned" and "http" follow the recipes of docs/build-tools.md."""
+    """The features "pinned" and "http" follow the recipes of docs/guide/build-tools.md."""
     options = [option for feature in features for option in CLUSTER_OPTIONS.get(feature, [])]
     size = "8G" if mount_count > 8 else "2G"
     with start_cluster(directory, mount_count, [f"--size={size}", *options], binary) as mounts:

@@ -1,4 +1,4 @@
-// The machine's unit costs, from which the rooflines in docs/performance.md follow.
+// The machine's unit costs, from which the rooflines in docs/reference/performance.md follow.
 #include <atomic>
 #include <cstring>
 #include <random>

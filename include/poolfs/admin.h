@@ -35,7 +35,7 @@ struct HostStatus {
 
 struct PoolStatus {
   uint32_t format_version = 0;
-  uint32_t active_level = 0;  // See docs/upgrades.md.
+  uint32_t active_level = 0;  // See docs/operations/upgrades.md.
   uint64_t pool_size = 0;
   uint64_t image_size = 0;
   uint32_t max_hosts = 0;

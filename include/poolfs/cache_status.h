@@ -7,7 +7,7 @@
 
 namespace poolfs {
 
-// Events in a cache tree. docs/monitoring.md defines them.
+// Events in a cache tree. docs/operations/monitoring.md defines them.
 enum CacheCounter : uint8_t {
   kCacheHits,
   kCacheMisses,

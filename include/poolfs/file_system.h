@@ -293,9 +293,9 @@ class FileSystem {
   // Makes `directory` the root of a cache tree, unless it is in one, and then adds each unsealed
   // directory below it that is in none, atomically and top down. The caller must own those.
   // Repeating the call completes an interrupted one. A regular file with one link that its owner
-  // renames to a cache entry of a tree (docs/cache-trees.md) becomes immutable: every way to change
-  // its size or bytes gives EPERM.
-  // Moving a directory other than a tree's root into or out of a tree gives EXDEV.
+  // renames to a cache entry of a tree (docs/guide/cache-trees.md) becomes immutable: every way to
+  // change its size or bytes gives EPERM. Moving a directory other than a tree's root into or out
+  // of a tree gives EXDEV.
   Result<void> create_cache_tree(const Caller& caller, InodeNumber directory,
                                  const CacheTreeOptions& options = {});
   Result<std::vector<CacheTreeStatus>> get_cache_trees(const Caller& caller);

@@ -1,6 +1,6 @@
 // The running daemon that `poolfs mount --replace` takes a mount point from. No state is
 // transferred: it stays a host of the pool, and serves its bind mounts until the last one ends
-// (journal/daemon-replacement.md).
+// (journal/mount/daemon-replacement.md).
 //
 // 1. The path leads to one of the two mounts at every instant, and each listening socket stays
 //    open.

@@ -1,4 +1,4 @@
-// See journal/http-event-loop.md.
+// See journal/cache/http-event-loop.md.
 #pragma once
 
 #include <chrono>

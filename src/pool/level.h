@@ -1,5 +1,5 @@
 // Every change of the format or the protocol takes the next *level*. A program works at each level
-// up to its highest, so two releases can share a pool. See docs/upgrades.md.
+// up to its highest, so two releases can share a pool. See docs/operations/upgrades.md.
 #pragma once
 
 #include <cstdint>

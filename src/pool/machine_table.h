@@ -1,8 +1,8 @@
 // The *machine table* names the machines that have each partition's replicas. Every server of
-// `serve --machines` keeps a copy. See journal/machine-table.md.
+// `serve --machines` keeps a copy. See journal/servers/machine-table.md.
 //
 // The table only says where replicas belong. Which files are current follows from the rules of
-// docs/replication.md, so an outdated table can delay a move, but cannot lose a change.
+// docs/operations/replication.md, so an outdated table can delay a move, but cannot lose a change.
 #pragma once
 
 #include <array>

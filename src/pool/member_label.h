@@ -46,7 +46,8 @@ inline tl::unexpected<Error> make_striped_pool_error(const std::string& location
       EPROTONOSUPPORT,
       "{}: is a member of a striped pool, which this version can only convert. Stop its mounts and "
       "servers, move the files of all members to one machine, create a new pool, and run `poolfs "
-      "export --include-sealed --striped FILE... | poolfs import NEW_POOL`; see docs/upgrades.md",
+      "export --include-sealed --striped FILE... | poolfs import NEW_POOL`; see "
+      "docs/operations/upgrades.md",
       location);
 }
 

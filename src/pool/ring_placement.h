@@ -1,4 +1,5 @@
-// Which machine of `serve --machines` has which replica. See journal/replication-placement.md.
+// Which machine of `serve --machines` has which replica. See
+// journal/servers/replication-placement.md.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // Compares the system calls of each pattern, as strace reports them, with those of the real tool
-// in journal/benchmark-patterns.md.
+// in journal/speed/benchmark-patterns.md.
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>

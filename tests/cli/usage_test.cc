@@ -99,8 +99,8 @@ TEST(Usage, FailsIfStandardOutputCannotBeWritten) {
 
 TEST(Usage, CommandReferenceIsCurrent) {
   EXPECT_TRUE(run_poolfs_checked({"generate", "markdown"}) ==
-              read_file(get_source_directory() / "docs/commands.md"))
-      << "docs/commands.md is out of date: run ./dev docs";
+              read_file(get_source_directory() / "docs/reference/commands.md"))
+      << "docs/reference/commands.md is out of date: run ./dev docs";
 }
 
 std::string complete_words(Arguments words) {

@@ -15,7 +15,7 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
-// The offset of the flag in docs/format.md.
+// The offset of the flag in docs/internals/format.md.
 constexpr PoolOffset kFlagOffset{2048};
 
 Word load_flag(const std::string& path) {

@@ -1,4 +1,4 @@
-// Follows docs/upgrades.md for the frozen striped pools of every release.
+// Follows docs/operations/upgrades.md for the frozen striped pools of every release.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 // The format 1 pools in this directory. `variant` is "" for version1.pool.gz, and "full-data" for
-// version1.full-data.pool.gz. journal/format-2-fixtures.patch wrote the variants.
+// version1.full-data.pool.gz. journal/core/format-2-fixtures.patch wrote the variants.
 #pragma once
 
 #include "damage/buffer_pool.h"

@@ -456,7 +456,7 @@ def is_rename_across_directories(call):
 def may_be_refused_move(call, calls):
     """True if the kernel may have refused twice to move a directory's entry for a rename. That
     needs a concurrent move among the same names, and one of the two renames must cross directories.
-    See journal/bug-concurrent-directory-renames-give-estale.md.
+    See journal/bugs/concurrent-directory-renames-give-estale.md.
     """
     return (
         call.via != "http"

@@ -471,7 +471,8 @@ def install_release(binary):
 
 
 def upgrade_pool():
-    """Follows docs/upgrades.md: an upgrade, a rollback, and an upgrade with its activation."""
+    """Follows docs/operations/upgrades.md: an upgrade, a rollback, and an upgrade with its
+    activation."""
 
     def activate_level():
         return run_command(POOLFS, "upgrade", url, "--activate", *token, check=False)

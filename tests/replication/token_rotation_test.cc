@@ -1,4 +1,4 @@
-// The rotation of docs/memory-server.md, with the servers of a replicated member.
+// The rotation of docs/operations/memory-server.md, with the servers of a replicated member.
 #include "pair_fixture.h"
 
 namespace poolfs::test {

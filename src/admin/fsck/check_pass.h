@@ -5,7 +5,7 @@
 // transaction has run during the pass.
 //
 // Files, names and listing slots are collected in arrays, and matched by sorting: at millions of
-// files a hash table costs a cache miss per access. See journal/fsck-speed.md.
+// files a hash table costs a cache miss per access. See journal/speed/fsck-speed.md.
 #pragma once
 
 #include <sys/stat.h>

@@ -27,7 +27,7 @@ namespace {
 using Phase = MakePoolProgress::Phase;
 
 size_t get_thread_count() {
-  // More threads only contend in the kernel. See journal/base-image-format.md.
+  // More threads only contend in the kernel. See journal/core/base-image-format.md.
   constexpr unsigned kMaxThreadCount = 8;
   return std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount);
 }

@@ -1,4 +1,4 @@
-// Converts a format 1 pool in place. journal/format-2.md has the reasoning.
+// Converts a format 1 pool in place. journal/core/format-2.md has the reasoning.
 //
 // Invariants:
 // 1. Every reason to refuse is found before the first record changes, and leaves a format 1 pool.

@@ -1,4 +1,4 @@
-// Decides whether a request's credential permits it, for any protocol. See docs/access.md.
+// Decides whether a request's credential permits it, for any protocol. See docs/guide/access.md.
 #pragma once
 
 #include <filesystem>

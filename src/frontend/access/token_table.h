@@ -1,4 +1,4 @@
-// The access tokens of a pool, as a log of text lines. See journal/access-tokens.md.
+// The access tokens of a pool, as a log of text lines. See journal/cache/access-tokens.md.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The memory for the content of transfers. See journal/transfer-memory.md.
+// The memory for the content of transfers. See journal/cache/transfer-memory.md.
 #pragma once
 
 #include <memory>

@@ -11,7 +11,7 @@ namespace poolfs {
 
 // An Upload that takes data in pieces of any size, and stores each part while the next arrives. It
 // verifies the digest of a Bazel blob, and holds slots of the queue only while it uses the pool.
-// See journal/pipelined-uploads.md.
+// See journal/cache/pipelined-uploads.md.
 class BufferedUpload {
  public:
   // See UploadOptions for `size` and `signature`.

@@ -1,4 +1,4 @@
-// See journal/http-overload.md.
+// See journal/cache/http-overload.md.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// The identity of a requesting thread on an id-mapped mount (journal/id-mapped-mounts.md).
+// The identity of a requesting thread on an id-mapped mount (journal/mount/id-mapped-mounts.md).
 #pragma once
 
 #include <sys/types.h>

@@ -1,4 +1,4 @@
-// Serves cache trees through the Remote Execution API. See journal/grpc-listener.md.
+// Serves cache trees through the Remote Execution API. See journal/cache/grpc-listener.md.
 #pragma once
 
 #include "common/os/file_descriptor.h"
@@ -48,7 +48,7 @@ class Server {
   bool is_drained() const { return is_drained_; }
 
  private:
-  // As for HTTP. See journal/http-admission.md.
+  // As for HTTP. See journal/cache/http-admission.md.
   static constexpr size_t kReadSlotCount = 64;
   static constexpr size_t kChangeSlotCount = 32;
   static constexpr size_t kMaxIdleWorkerCount = 64;

@@ -1,4 +1,4 @@
-// Serves cache trees over HTTP, from the library. See journal/http-listener.md.
+// Serves cache trees over HTTP, from the library. See journal/cache/http-listener.md.
 #pragma once
 
 #include "frontend/http/access_control.h"
@@ -31,7 +31,7 @@ Result<std::vector<Listener>> open_listeners(const Options& options, Options rea
 class Server {
  public:
   // The requests that use the pool at one time. The queues are separate, so that no hit waits
-  // behind a burst of uploads. See journal/http-admission.md.
+  // behind a burst of uploads. See journal/cache/http-admission.md.
   static constexpr size_t kReadSlotCount = 64;
   static constexpr size_t kChangeSlotCount = 32;
   // The downloads above kMaxWholeFileSize that keep a buffer of that size. Further ones get small

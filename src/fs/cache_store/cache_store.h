@@ -1,4 +1,4 @@
-// The storage of a cache server, whatever its protocol. See journal/cache-store.md.
+// The storage of a cache server, whatever its protocol. See journal/cache/cache-store.md.
 #pragma once
 
 #include "fs/cache_store/object_reader.h"

@@ -1,5 +1,6 @@
 // The file that receives a large upload. Uploads of the same content to one path share one file, on
-// all hosts, so that racing uploads take the space of one. See journal/shared-upload-files.md.
+// all hosts, so that racing uploads take the space of one. See
+// journal/cache/shared-upload-files.md.
 //
 // Invariants:
 // 1. The file is immutable, or it has no name and is only appended to. So its bytes never change.

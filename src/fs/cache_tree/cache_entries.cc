@@ -1,4 +1,4 @@
-// docs/cache-trees.md lists the layouts.
+// docs/guide/cache-trees.md lists the layouts.
 #include "fs/cache_tree/cache_entries.h"
 
 #include <sys/stat.h>

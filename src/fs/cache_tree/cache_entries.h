@@ -1,6 +1,6 @@
 // The definition of a *cache entry*: a name whose file no other file depends on, so that its
 // absence is only a miss. Nothing else may be evicted or become immutable. See
-// journal/cache-entries.md.
+// journal/cache/cache-entries.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Cache trees. See journal/cache-trees.md.
+// Cache trees. See journal/cache/cache-trees.md.
 //
 // Invariants:
 // 1. A directory's `cache_tree` and `is_independent` change only from 0, and with kInvalidating

@@ -1,7 +1,7 @@
 // A lookup of an entry also fetches its first blocks, which is wasted if the ContentCache has them.
 // Validating the cached name is cheaper, but costs a further round trip if another host has
 // replaced or removed the entry. So only a path whose inode has stayed the same is read that way.
-// See journal/repeated-reads.md.
+// See journal/core/repeated-reads.md.
 #pragma once
 
 #include "fs/runtime/volume.h"

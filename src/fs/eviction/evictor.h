@@ -1,5 +1,5 @@
 // Keeps each cache tree within its limit: its budget, or the pressure limit if that is lower. See
-// journal/automatic-eviction.md.
+// journal/cache/automatic-eviction.md.
 //
 // Invariants:
 // 1. A tree's usage is that of its CacheUsageRecord, plus the unreported usage and the eviction

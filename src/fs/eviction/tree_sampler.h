@@ -1,4 +1,4 @@
-// Takes the samples from which entries are evicted. See journal/partition-eviction.md.
+// Takes the samples from which entries are evicted. See journal/partitions/partition-eviction.md.
 //
 // In a partitioned pool, a sample of a large tree comes from few partitions, so that its evictions
 // need few requests and hazard scans. It has at least two, and their candidates compete by age. So

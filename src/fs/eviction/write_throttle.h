@@ -1,5 +1,5 @@
 // Slows the writes of a host that adds to a cache tree faster than it evicts. See
-// journal/bug-eviction-starves-under-saturation.md.
+// journal/bugs/eviction-starves-under-saturation.md.
 #pragma once
 
 #include <atomic>

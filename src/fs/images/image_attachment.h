@@ -1,4 +1,4 @@
-// Adds and removes attached images. See journal/images.md.
+// Adds and removes attached images. See journal/cache/images.md.
 //
 // Invariants:
 // 1. One transaction links the complete file, and inserts the image's record and its name. One

@@ -1,5 +1,5 @@
 // Finds the name records that a directory had at a snapshot version V, and never delays a writer.
-// specs/listing.pml models the protocol, and docs/design.md has an example.
+// specs/listing.pml models the protocol, and docs/internals/design.md has an example.
 //
 // Invariants:
 // 1. A record is added only with proof that it existed at V. Its insert version is not after V, and

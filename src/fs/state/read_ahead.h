@@ -1,6 +1,6 @@
 // Fetches an immutable file ahead of a sequential reader, so that the network stays busy while the
 // reader makes small calls. The bytes of such a file never change (R12), so they need no validation
-// when they are handed out. See journal/transport-speed.md.
+// when they are handed out. See journal/speed/transport-speed.md.
 #pragma once
 
 #include <atomic>

@@ -1,4 +1,4 @@
-// The files of a durable server. See docs/durability.md.
+// The files of a durable server. See docs/operations/durability.md.
 //
 // The *log* has two header blocks, and then a ring of *groups*. A *position* is a byte offset in
 // the unbounded sequence of groups. A group starts at a block, and has a GroupHeader and any number

@@ -1,5 +1,5 @@
 // Detects changes of a replica's file that its server has not made. See
-// journal/bug-damaged-primary-overwrites-intact-backup.md and journal/page-repair.md.
+// journal/bugs/damaged-primary-overwrites-intact-backup.md and journal/servers/page-repair.md.
 //
 // The checksum is the sum of a hash of each word and its offset, so a store updates it in time
 // proportional to its size. It is kept in one word that is local to the file. The *expected sum* of

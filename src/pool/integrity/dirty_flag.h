@@ -1,6 +1,6 @@
 // Detects a pool whose pages have different ages, which the crash consistency of transactions does
 // not cover: it was copied, or lost its page cache, during use. A killed process loses no store,
-// and leaves a pool that is still valid. See journal/pool-identity.md.
+// and leaves a pool that is still valid. See journal/core/pool-identity.md.
 //
 // The flag is a word in the first page, and the trailer a word after the last region.
 //

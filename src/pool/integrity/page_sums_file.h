@@ -1,6 +1,6 @@
 // The *sums file* of a replica: `.NAME.sums` in the directory of the replica's file NAME. It keeps
 // the expected sums of the pages for the next process, and shows whether the replica's file was
-// restored from a copy. See journal/bug-restored-replicas-serve-without-notice.md.
+// restored from a copy. See journal/bugs/restored-replicas-serve-without-notice.md.
 //
 // Before a process changes the replica's content, it creates the empty *start file* `.NAME.start`
 // anew, and records its birth time and the replica's generation in the sums file. An older copy of

@@ -22,8 +22,8 @@ namespace {
 constexpr unsigned kMaxThreadCount = 8;
 
 // A default tmpfs ignores MADV_HUGEPAGE but honours MADV_COLLAPSE, and every process that maps the
-// file later gets the huge pages too. See journal/huge-pages.md. Stops at the first refusal: small
-// pages cost only speed.
+// file later gets the huge pages too. See journal/core/huge-pages.md. Stops at the first refusal:
+// small pages cost only speed.
 void allocate_huge_pages(int descriptor, std::span<std::byte> bytes) {
   const auto collapse_page = [&](size_t index) -> Result<void> {
     const uint64_t offset = index * kHugePageSize;

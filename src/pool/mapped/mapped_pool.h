@@ -14,7 +14,7 @@ namespace poolfs {
 struct MappedPoolOptions {
   // Writes back modified cache lines for a file too, as is always done for a DAX device. A file
   // gains nothing, since its page cache dies with the machine: turn this on only to test or measure
-  // the DAX path. See journal/cache-line-write-back.md.
+  // the DAX path. See journal/core/cache-line-write-back.md.
   bool is_write_back_forced = false;
 };
 

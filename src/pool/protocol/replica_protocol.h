@@ -1,4 +1,5 @@
-// The messages that a host exchanges with the replicas of a member. See docs/replication.md.
+// The messages that a host exchanges with the replicas of a member. See
+// docs/operations/replication.md.
 #pragma once
 
 #include <string>
@@ -93,7 +94,7 @@ struct ReplicaStatusFields {
   uint64_t descriptor_budget = 0;  // This replica's share of its process's limit. 0 is unknown.
   uint64_t table_version = 0;      // Of the machine table that this replica follows.
   uint64_t is_leaving = 0;  // That table does not have this replica, or has it as a move's source.
-  uint64_t is_durable = 0;  // See docs/durability.md.
+  uint64_t is_durable = 0;  // See docs/operations/durability.md.
   // Of a complete file of kUnassigned: 1 more than the latest position of its batch history.
   uint64_t history_end = 0;  // 0 is unknown.
 

@@ -15,7 +15,7 @@ constexpr size_t kMaxRetainedBufferSize = size_t{128} << 10;
 constexpr uint8_t kCompressedFlag = 0x80;  // In the type byte.
 
 // The buffers of large frames, which all connections of the process reuse. Allocating one for each
-// frame fragments every malloc arena (journal/daemon-memory.md).
+// frame fragments every malloc arena (journal/mount/daemon-memory.md).
 class LargeBufferCache {
  public:
   // Holds a mount's largest read or write. Only the pages that were used are resident.

@@ -17,7 +17,8 @@ constexpr int kGatherDelaysPerRoundTrip = 4;
 constexpr std::chrono::microseconds kMaxGatherDelay{800};
 constexpr int kRoundTripsPerStall = 4;
 constexpr std::chrono::milliseconds kMaxStallTime{100};
-// Urgent batches may exceed the window by this many requests. See journal/urgent-batches.md.
+// Urgent batches may exceed the window by this many requests. See
+// journal/servers/urgent-batches.md.
 constexpr size_t kExtraUrgentRequestCount = 3;
 
 }  // namespace

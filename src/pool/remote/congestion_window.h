@@ -10,7 +10,7 @@ namespace poolfs {
 // Decides how many small requests a host may have in flight to one server. As in TCP Vegas, the
 // signal is the queueing delay: the recent round-trip time minus that of the empty network. As in
 // CoDel, the recent time is a minimum, so that only a persistent queue counts, and a thread that is
-// scheduled late does not. See journal/adaptive-coalescing.md. Not thread-safe.
+// scheduled late does not. See journal/servers/adaptive-coalescing.md. Not thread-safe.
 class CongestionWindow {
  public:
   using Clock = std::chrono::steady_clock;

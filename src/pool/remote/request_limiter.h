@@ -1,5 +1,5 @@
 // Bounds the requests that one incarnation has in flight to one server, and with them its sockets.
-// See journal/bounded-connections.md.
+// See journal/servers/bounded-connections.md.
 //
 // Invariants:
 // 1. Large and started requests never hold the last permit, so a heartbeat waits for none of them.

@@ -1,5 +1,5 @@
 // Keeps the threads of a host from all repeating the same recovery after a failover. It only saves
-// work, and excludes nobody. See journal/replication-on-machines.md.
+// work, and excludes nobody. See journal/speed/replication-on-machines.md.
 #pragma once
 
 #include <algorithm>

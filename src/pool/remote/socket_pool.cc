@@ -214,7 +214,7 @@ Result<SocketPool::SocketLease> SocketPool::take_idle_socket(uint64_t epoch) {
   const std::scoped_lock lock(mutex_);
   if (epoch != epoch_) return make_epoch_error();
   // The scheduler moves a thread towards the CPU that wakes it, so sockets that alternate between
-  // CPUs gather all their threads on a few (journal/transport-speed.md).
+  // CPUs gather all their threads on a few (journal/speed/transport-speed.md).
   auto socket = std::ranges::find(idle_sockets_, sched_getcpu(), &Socket::last_cpu);
   if (socket == idle_sockets_.end()) socket = idle_sockets_.begin();
   if (socket == idle_sockets_.end()) return lease;

@@ -1,5 +1,5 @@
-// Decides whether a primary is *busy* (rule 23 of docs/replication.md). Either decision is safe.
-// See journal/busy-primary.md.
+// Decides whether a primary is *busy* (rule 23 of docs/operations/replication.md). Either decision
+// is safe. See journal/servers/busy-primary.md.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,7 @@
-// Finds a partner that answers, but slowly (rule 22 of docs/replication.md). The evidence is the
-// gaps between the replies to the status requests. It counts ticks, and a stalled process has none,
-// so a replica that is slow itself blames nobody. See journal/slow-server-exclusion.md.
+// Finds a partner that answers, but slowly (rule 22 of docs/operations/replication.md). The
+// evidence is the gaps between the replies to the status requests. It counts ticks, and a stalled
+// process has none, so a replica that is slow itself blames nobody. See
+// journal/servers/slow-server-exclusion.md.
 #pragma once
 
 #include "server/replication/replica_environment.h"

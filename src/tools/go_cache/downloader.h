@@ -1,6 +1,6 @@
 // Go asks for most entries one after the other, so this class prefetches them. For one action in
 // 16, the command that stored it also stores a successor list: the actions that it used next. A
-// wrong or missing list costs only time (journal/go-cache.md).
+// wrong or missing list costs only time (journal/cache/go-cache.md).
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// The pax encoding of ArchiveEntry. docs/export.md describes it.
+// The pax encoding of ArchiveEntry. docs/operations/export.md describes it.
 #pragma once
 
 #include "tools/transfer/archive_entry.h"

@@ -1,5 +1,5 @@
 // No result of one system call answers another, or undoes a later change in the kernel. See
-// journal/path-prefetch.md for the designs that these tests exclude.
+// journal/mount/path-prefetch.md for the designs that these tests exclude.
 #include <sys/fsuid.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>

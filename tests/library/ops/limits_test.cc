@@ -1,4 +1,4 @@
-// The limits in docs/limits.md. bench/limits.sh measures the large cases through a mount.
+// The limits in docs/reference/limits.md. bench/limits.sh measures the large cases through a mount.
 #include "support/library_fixture.h"
 #include "support/test_cluster.h"
 

@@ -1,9 +1,10 @@
 """Runs cases in a process that the daemons of two hosts may not trace.
 
-The daemons run as user 65534 with --allow-other and CAP_DAC_READ_SEARCH, as docs/installation.md
-describes, and the cases as user 2001. A daemon that asks for CAP_SYS_PTRACE gets it. With --control
-the daemons' own user runs the cases. With --same-user it does so on mounts without options, which
-shows the bugs if kernel.yama.ptrace_scope is 1, as on Ubuntu.
+The daemons run as user 65534 with --allow-other and CAP_DAC_READ_SEARCH, as
+docs/guide/installation.md describes, and the cases as user 2001. A daemon that asks for
+CAP_SYS_PTRACE gets it. With --control the daemons' own user runs the cases. With --same-user it
+does so on mounts without options, which shows the bugs if kernel.yama.ptrace_scope is 1, as on
+Ubuntu.
 """
 import ctypes
 import glob

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A paused host that has closed nothing since its last write must block a program (docs/mount.md).
+"""A paused host that has closed nothing since its last write must block a program
+(docs/guide/mount.md).
 
 A host's link carries no traffic for 7 s. Meanwhile a process closes a duplicate of its descriptor,
 as a child's exec() does, and then writes again. A second after that write has succeeded, the host

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""The start of a local program must not wait for a memory server (docs/memory-server.md).
+"""The start of a local program must not wait for a memory server
+(docs/operations/memory-server.md).
 
 A process has written to an executable file of the mount, and still has it open with O_CLOEXEC.
 The server is paused, and the process runs `true`, which uses no file of the pool. With --control

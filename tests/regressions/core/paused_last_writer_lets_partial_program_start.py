@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A paused host that made a program's latest change must keep it from starting (docs/mount.md).
+"""A paused host that made a program's latest change must keep it from starting
+(docs/guide/mount.md).
 
 A host writes the first line of a program and keeps its descriptor. Another host rewrites and
 closes the file. The first host then truncates it, writes a part of the new content, closes no

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A server's pause must not let a program start whose writer's host runs (docs/mount.md).
+"""A server's pause must not let a program start whose writer's host runs (docs/guide/mount.md).
 
 A process writes a part of a program, runs a child process, and keeps its descriptor open. The
 memory server is paused for 3 s, while another host starts the program. No host is paused or cut

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""docs/export.md: `tar` extracts a sealed subtree from `poolfs export --include-sealed`. It must
-also extract a sealed file with a hard link outside that subtree. The control has no link.
+"""docs/operations/export.md: `tar` extracts a sealed subtree from `poolfs export --include-sealed`.
+It must also extract a sealed file with a hard link outside that subtree. The control has no link.
 """
 import os
 import subprocess

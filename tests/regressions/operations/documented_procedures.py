@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Runs the procedures of docs/operations.md on one pool: each twice in a row, and each after every
-other. After each one, the saved files must be intact, a new one must be saved, and fsck must exit
-with 0. The control runs each procedure once.
+"""Runs the procedures of docs/operations/maintenance.md on one pool: each twice in a row, and each
+after every other. After each one, the saved files must be intact, a new one must be saved, and fsck
+must exit with 0. The control runs each procedure once.
 """
 import errno
 import gzip

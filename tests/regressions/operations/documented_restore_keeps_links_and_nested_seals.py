@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Runs the commands with which docs/upgrades.md converts a striped pool, and those with which
-docs/export.md copies a pool whose base directory is lost. The new pool must have every path, with
-its attributes and content. The source has a nested seal whose parent is not root's, and a hard link
-outside the seal to a sealed file.
+"""Runs the commands with which docs/operations/upgrades.md converts a striped pool, and those with
+which docs/operations/export.md copies a pool whose base directory is lost. The new pool must have
+every path, with its attributes and content. The source has a nested seal whose parent is not
+root's, and a hard link outside the seal to a sealed file.
 """
 import os
 import pathlib
@@ -60,8 +60,8 @@ def check_behaviour(fixture):
     if "./src/cc" not in expected:
         raise SetupError(f"the fixture has only {sorted(expected)}")
     for page, heading, name in (
-        ("upgrades.md", "Converting a striped pool", "converted"),
-        ("export.md", "The base image", "copied"),
+        ("operations/upgrades.md", "Converting a striped pool", "converted"),
+        ("operations/export.md", "The base image", "copied"),
     ):
         if error := run_procedure(fixture, page, heading, name):
             return f"a command of {page} failed: {error}"

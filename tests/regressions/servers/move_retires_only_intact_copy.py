@@ -2,7 +2,7 @@
 """A move must not retire the only intact copy of a page.
 
 One bit of file data is flipped in the running primary of member 1. Its backup is intact.
-The backup's machine is then moved as in docs/replication.md, and `fsck --repair` runs.
+The backup's machine is then moved as in docs/operations/replication.md, and `fsck --repair` runs.
 Expected: the file is intact. --control runs `fsck --repair` without the move.
 """
 import mmap

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Causes a slow server, a flooding host and a full pool. The commands of docs/slow-farm.md must
-name each cause, in the words of that page.
+"""Causes a slow server, a flooding host and a full pool. The commands of
+docs/operations/slow-farm.md must name each cause, in the words of that page.
 
 --control leaves the causes out, and requires that the commands name none.
 """
@@ -17,7 +17,7 @@ from harness.files import write_file
 from harness.ring_cluster import run_test
 from harness.waiting import wait_until
 
-RUNBOOK = (pathlib.Path(__file__).resolve().parents[3] / "docs/slow-farm.md").read_text()
+RUNBOOK = (pathlib.Path(__file__).resolve().parents[3] / "docs/operations/slow-farm.md").read_text()
 STEP_TIMEOUT_SECONDS = 30
 ROW_PATTERN = r" *\d+ +\S+ +(?P<bytes>\S+ \S+) +(-|\S+ \S+) +(?P<errors>\S+)  (?P<name>.*)"
 

@@ -20,7 +20,7 @@ namespace poolfs::fuse {
 //
 // Only the caller's kernel stack proves what a LOOKUP is for. No answer is cached or changes an
 // entry, and a RENAME that would leave the kernel with a wrong one gets ESTALE, upon which the
-// kernel repeats the call. See journal/lookup-shortcuts.md. Thread-safe.
+// kernel repeats the call. See journal/mount/lookup-shortcuts.md. Thread-safe.
 class LookupShortcuts {
  public:
   // On an id-mapped mount, the kernel's checks also depend on the owners of both files.

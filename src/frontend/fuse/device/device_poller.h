@@ -8,7 +8,7 @@ namespace poolfs::fuse {
 // Spins briefly for the next request, which saves waking a sleeping CPU: one system call sends
 // several requests in a row. That helps only while this thread has a CPU to itself, and otherwise
 // slows the very program that it waits for, so preemption suspends polling. Used by one thread.
-// See journal/fuse-polling.md.
+// See journal/mount/fuse-polling.md.
 class DevicePoller {
  public:
   explicit DevicePoller(int device) : device_(device) {}

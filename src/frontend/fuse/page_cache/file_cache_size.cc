@@ -1,4 +1,4 @@
-// The size and permissions that the kernel caches. journal/cached-size.md has its rules:
+// The size and permissions that the kernel caches. journal/mount/cached-size.md has its rules:
 // 1. It drops the attributes of a LOOKUP or GETATTR if anything else has updated the inode since
 //    the request began, and during a truncation, fallocate() or copy. So a refresh reads the result
 //    of its lookup back, and repeats it while the other replies and the inode's lock are held.

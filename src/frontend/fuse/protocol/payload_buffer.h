@@ -30,7 +30,7 @@ class PayloadBuffer {
  private:
   // The kernel copies a reply with `rep movsb`. On AMD Zen 3, that is 5 to 17 times slower if the
   // destination's page offset exceeds the source's by less than 32, and a large malloc() returns
-  // page offset 16. See journal/regression-check.md.
+  // page offset 16. See journal/testing/regression-check.md.
   static constexpr size_t kPageOffset = 2048;
 
   explicit PayloadBuffer(MappedMemory memory) : memory_(std::move(memory)) {}

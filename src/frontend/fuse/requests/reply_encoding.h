@@ -23,7 +23,7 @@ AttributeUpdate decode_attribute_update(const fuse_setattr_in& arguments);
 
 // The FOPEN_ flags for a regular file. A mutable file gets a FLUSH for each close(), which releases
 // fcntl locks. No access mode can omit it, since a lock may be set later
-// (journal/fuse-interface.md).
+// (journal/mount/fuse-interface.md).
 uint32_t choose_open_flags(bool is_sealed);
 
 }  // namespace poolfs::fuse

@@ -27,10 +27,10 @@ struct KernelMountOptions {
   bool should_allow_other = false;
   bool should_force_kernel_permissions = false;
   // Permits id-mapped bind mounts, and needs `should_allow_other`. It is off because most requests
-  // then take seven more system calls, and it needs Linux 6.15 (journal/id-mapped-mounts.md).
+  // then take seven more system calls, and it needs Linux 6.15 (journal/mount/id-mapped-mounts.md).
   bool should_allow_idmap = false;
   // Enables LookupShortcuts, which halve the round trips of a publish. They cost more than they
-  // save unless the pool is on another machine (journal/lookup-shortcuts.md).
+  // save unless the pool is on another machine (journal/mount/lookup-shortcuts.md).
   bool should_presume_lookups = false;
   // Mounts and unmounts through the setuid helper instead of the system calls.
   bool should_use_fusermount = geteuid() != 0;
@@ -38,7 +38,7 @@ struct KernelMountOptions {
   size_t max_idle_node_count = 65536;
 
   // Only the kernel's own checks protect the users of one mount from each other. Each costs a
-  // GETATTR, so a mount for one user omits them (journal/fuse-permissions.md).
+  // GETATTR, so a mount for one user omits them (journal/mount/fuse-permissions.md).
   bool has_kernel_permissions() const {
     return should_allow_other || should_force_kernel_permissions;
   }

@@ -2,7 +2,7 @@
 // kernel moves the program to an idle CPU, in every request. It stays if that thread has the policy
 // SCHED_IDLE. The policy lowers a thread's weight only within its scheduling group, so it costs a
 // daemon that is alone in its group no CPU time, and would starve any other.
-// See journal/fuse-scheduling.md.
+// See journal/mount/fuse-scheduling.md.
 #pragma once
 
 #include <filesystem>

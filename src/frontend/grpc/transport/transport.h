@@ -1,5 +1,5 @@
 // Calls as sequences of opaque messages. The gRPC library implements them in a module, which is
-// loaded on first use and refers to no symbol of the program. See journal/grpc-listener.md.
+// loaded on first use and refers to no symbol of the program. See journal/cache/grpc-listener.md.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-// What a process and the daemon of its mount exchange. See journal/direct-channel.md.
+// What a process and the daemon of its mount exchange. See journal/mount/direct-channel.md.
 //
 // The files of this directory are also compiled into the preloaded library. They use no allocation,
 // no exception and no symbol of libstdc++, and make system calls only through syscall().

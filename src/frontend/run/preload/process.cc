@@ -25,7 +25,8 @@ constinit std::atomic<bool> is_disabled = false;
 // Attaching has failed, and is tried again after the next detaching.
 constinit std::atomic<bool> is_refused = false;
 constinit std::atomic<bool> is_process_attached = false;
-// Attaching costs about as much as this many calls through FUSE: see journal/preloaded-library.md.
+// Attaching costs about as much as this many calls through FUSE: see
+// journal/mount/preloaded-library.md.
 constinit long attach_threshold = 12;
 constinit std::atomic<long> deferred_call_count = 0;
 constinit long call_timeout_ms = 100;

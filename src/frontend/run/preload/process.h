@@ -7,7 +7,7 @@
 // 1. Only a process with one thread is served. So the library has no lock, and no other thread
 //    changes a descriptor, a signal mask or the credentials while it runs.
 // 2. No signal handler of the program runs inside a scope, so scopes never nest and always end.
-// 3. The kernel opens every descriptor of the program (journal/kernel-descriptors.md).
+// 3. The kernel opens every descriptor of the program (journal/mount/kernel-descriptors.md).
 #pragma once
 
 #include <sys/types.h>

@@ -1,6 +1,6 @@
 // A host's connections to the backup of a member. Through them it confirms the primary's results
 // itself, so that a read takes one round trip and a write one and a half, instead of two each. See
-// BackupRoute, and journal/replication-latency.md.
+// BackupRoute, and journal/speed/replication-latency.md.
 #pragma once
 
 #include <mutex>

@@ -12,7 +12,7 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kStallTimeout{100};
 // All hosts of a member stall at once. The fast period grows with their number, so that their polls
-// do not saturate the replica that must take over. See journal/poll-rate.md.
+// do not saturate the replica that must take over. See journal/core/poll-rate.md.
 constexpr std::chrono::microseconds kFastPollPeriodPerPoller{160};
 constexpr milliseconds kMinFastPollPeriod{20};
 // Below half of the default failover timeout, after which a request for a handover expires.

@@ -1,5 +1,5 @@
 // How a build tool lays out a cache, and the system calls with which it uses one entry.
-// journal/benchmark-patterns.md has the traces that the patterns follow.
+// journal/speed/benchmark-patterns.md has the traces that the patterns follow.
 #pragma once
 
 #include <memory>

@@ -1,7 +1,7 @@
 // The gRPC library has no option for the flow control window of a connection, which stays at 64 KiB
 // without its probes of the bandwidth-delay product. With them, the windows grow without a limit,
 // and shrink with data in flight. So this file replaces the probes' result through the library's
-// hook, whose header is not installed. See journal/bug-grpc-upload-window-is-64-kib.md.
+// hook, whose header is not installed. See journal/bugs/grpc-upload-window-is-64-kib.md.
 #include "frontend/grpc/transport/module/module.h"
 
 // NOLINTBEGIN(readability-identifier-naming)

@@ -1,61 +1,0 @@
-# Checksums and repair
-
-## The problem
-
-A flipped bit in file data reached the reader unnoticed, and so did one in a record that stayed well-formed. `fsck` could repair nothing.
-
-## Where a data checksum lives
-
-| Option | Result |
-|---|---|
-| One for the file, in its inode | Free to fetch, but verifies no partial read, and a linker maps its inputs |
-| One for each extent, in the 32 spare bits of its target | A read of 4 KiB would fetch the whole extent, and splitting an extent would have to read it |
-| Beside the block, on its own member of a striped pool | One stripe would hold the checksums of 16,384 blocks, so its version would change with most writes and fail the readers' validation |
-| **8 bytes for each block, in a region of member 0** | Chosen. It takes 0.2% of the data heap. The block's owner writes it with plain stores, so no transaction gains a word |
-
-Only the last one was built. The lookup of a name fetches the checksums of the first four extents by dependent reads, so a fetch gains no round trip.
-On a striped pool, a file in more pieces asks member 0 a second time, in parallel with the data.
-
-A checksum stores the size that it covers. Padding each last block with zeros would send 2 KiB more for each file, and using the file's size
-would make a truncation write data, which it must not (R8). The price is a second read for the last block of a truncated file.
-
-The region changes the layout, so only `mkfs` can add it. A first design also gave new records of an old pool a checksum, with 0 for "none".
-But a flipped bit in the kind byte moves the checksum's offset, often to a field that is 0. With one feature bit for the whole pool, no value means "none".
-
-The format had reserved an index entry's block count for the checksum of its child. Dependent reads skip an index entry because that count is 0, so
-the checksum went into 23 unused bits of the reference.
-
-## Cost
-
-A mapped pool, with and without `mkfs --no-checksums`, on a Xeon virtual machine at a load average of 140, which allowed no timing.
-
-| Measure | Files of 11 kB | Files of 104 kB |
-|---|---|---|
-| Instructions below `PoolHandler::handle_request()`, by callgrind, for 200 publishes, 500 hits and 300 misses | 70.1 to 73.9 million: +5.4% | 138.3 to 165.8 million: +20% |
-| Share of xxHash and the checksum functions in the CPU time of the daemon, `poolfs bench` and their system calls (`perf record -e cpu-clock`, one run of 5 s, `--sizes small` and `medium`) | 1.3% | 2.3% |
-
-Nearly all of it is XXH3. Callgrind runs its AVX2 variant, and the processor its AVX-512 variant. The kernel, which callgrind does not count, has 60% of the time.
-The profile does not attribute the cache miss for a checksum. A program that links the library has no kernel part, and was not measured.
-
-Records use the `crc32` instruction, which takes 12 instructions for an inode with one extent. Its Hamming distance also makes one flipped bit correctable.
-
-## Repair
-
-The plan was to drop every damaged record. For a directory that loses a whole tree, and for a whiteout or a copied-up file it restores old content from the base image.
-Trying each bit of the record until the checksum matches loses nothing, and is the same code for all kinds.
-The corrected record is a new copy, committed like any change, so remote hosts drop their cached one.
-
-The 23 bits of an extent node are weaker: for arbitrary damage of a 1 KiB node, one of its 8,192 bits seems to explain the mismatch in one case of 1,000.
-So [other structures must confirm the correction](bug-repair-miscorrects-extent-node.md).
-
-A record with more damage is dropped only if other structures prove that it belongs to an ordinary file: for an inode, a name whose inode number hashes to its slot, and for a name,
-its listing slot and the directory's counts. Its extents cannot be trusted, so its blocks leak at first, and a later exact pass frees what has no owner.
-Replacing the inode by an empty one and then unlinking it would be simpler, but a reader in between would get an empty file.
-
-File data is not corrected, since a cache can compute it again.
-
-## Found on the way
-
-`File::read()` returned the bytes before a failed part as a short count, which its callers take for the end of the file.
-
-The first repair removed a file with damaged data by its inode number, and so deleted one that a host had rewritten in place since the check. It now compares the content version.

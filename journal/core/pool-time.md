@@ -1,0 +1,70 @@
+# One time for all hosts
+
+## Problem
+
+Each host stamped files with its own wall clock. With one daemon 5 s behind, an edited source was older
+than its target, and `make` kept the stale target. A host 3 h behind had its hits evicted first.
+
+With that skew, 49 of 50 edits were missed, and with a daemon 3 h ahead `make` warned 50 times in 50.
+Both counts are now 0.
+
+## Options
+
+The first four were rejected on paper.
+
+| option | why not |
+|---|---|
+| A counter word that every change raises | Exact, but every writer of every host lists one word. |
+| The maximum of all wall clocks | One host in 2100 moves the pool there for good, and one 5 s ahead makes `make` warn on all others. |
+| The memory server's clock | Mapped hosts have no server. |
+| The clock word in every commit's read set | It changes four times a second, so it would fail commits, and starve a host with a long round trip. |
+| A monotonic clock, raised by what heartbeats publish | Built first; see below. |
+| **That, with aligned ticks, and wall clocks that only vote** | Chosen. |
+
+## A published time is only a lower bound
+
+A reader does not know how old the word is. With equal periods the phase between two hosts is fixed,
+so the error does not average out. A test with three hosts that exchange in a fixed order every 100 ms
+showed it: two stayed exactly 90 ms behind the third for a simulated minute. The first guess was a
+defect in the slowing. At the real period that error is up to 250 ms, which is enough for `make`.
+
+So hosts write at the same pool times, each after a random delay of up to 2 ms. A lagging host then
+often reads a value that is ahead of its own, and a lag of 0.5 ms makes it poll for the next write.
+
+Largest difference between a reference host and a third host, in ms, sampled every 2 ms. One run for
+each backend, at a load average of about 100 on 32 cores. "Later" is the second half of 5 s, or of 20 s
+with drift.
+
+| third host | first sample, mapped / TCP | under 2 ms after, s | later |
+|---|---|---|---|
+| 3 h behind | 0.25 / 0.19 | 0 / 0 | 0.22 / 0.10 |
+| 73 years ahead | 3.3 / 0.41 | 0.49 / 0 | 0.35 / 0.12 |
+| 5 s behind | 0.52 / 0.26 | 0 / 0 | 0.08 / 0.13 |
+| 5 s ahead | 0.43 / 0.22 | 0 / 0 | 0.06 / 0.22 |
+| 5 s behind, 100 ppm slow | 1.1 / 2.8 | 0 / 1.5 | 0.46 / 0.62 |
+| 5 s behind, 100 ppm fast | 5.8 / 7.0 | 0.48 / 0.25 | 0.64 / 0.77 |
+| clocks stood still for 10 s | | 0.23 / 0.22 | 0.05 / 0.07 |
+| clocks stood still for 100 ms | | 0.22 / 0.21 | 0.21 / 0.25 |
+
+The pool time was never more than 0.71 ms ahead of the true time. Without the slowing, the fast host
+would add 8.6 s a day, and `make` would warn everywhere.
+
+## A pause
+
+A paused virtual machine cannot tell from its own clocks that time has passed. So every timestamp
+first loads the clock word: a cached load on a mapped host, and 16 more bytes in each batch of a remote
+host. A remote write to an open file needs no batch before its commit, so
+[its time is corrected afterwards](../bugs/write-after-pause-carries-old-time.md).
+
+## Stepping back
+
+"Never backwards" and "not in 2100 for good" conflict, and a pool that one host left at time T and
+another finds at T - d cannot tell which was wrong. Small excesses are lost by running slower. Only
+an excess that would take over ten days to lose, confirmed by two hosts, is stepped back, under a new
+generation number. One host alone needs two years. Clocks before 2020 have no vote, so a dead battery
+moves nothing.
+
+## Cost
+
+Two small batches for each host and tick, on a thread of their own so that the polling delays no
+heartbeat. `journal/cache/last-use.md` has the main job's figures for both changes.

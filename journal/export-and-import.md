@@ -1,47 +1,0 @@
-# Export and import
-
-A pool cannot grow or move to another machine, so both cost the whole cache. `tar` on a mount is no answer: it can
-mix two versions of a file, its reads count as uses, it loses budgets and immutability, and it waits for each round trip.
-
-## The stream
-
-It is pax, through libarchive, so that a backup stays readable without poolfs. tar has no checksum of content or pax records,
-and libarchive accepts a stream that ends between two entries. So each entry has a checksum that is seeded with the previous one, and
-a trailer ends the stream. libarchive writes custom records only as extended attributes, which explains their names.
-
-## One version of each file
-
-A header holds the size and the checksum, and cannot be retracted. So a file is read completely first, and is read again if its
-content version has changed. Below 1 MiB the second attempt is one atomic read, so no writer can starve it. Locking out writers was
-rejected, since no host may wait for another. Files above 16 MiB are buffered in a mapped temporary file, which gives both
-commands one code path, at the price of a further copy. Reading immutable files twice would avoid that, and was not tried.
-
-## Restoring attributes
-
-The first plan was to use only `FileSystem`. But nothing there sets a last use, and every publication in a cache tree makes the file
-an immutable cache entry, so an imported Git repository would have become evictable. `Restorer` creates a file with all its
-attributes in one transaction. It joins as a second host; as members of `FileSystem`, its calls would save that record.
-
-A new directory inherits its tree and its independence. One that had been moved in has neither, so the import creates it in an ancestor and moves it too.
-
-A wrong guess: `lookup()` seemed to return all attributes, but omits the last use. The round-trip test found zeros, and each name now
-also takes a `get_attributes()`.
-
-## Speed
-
-[The manual](../docs/export.md#cost) has the times. Ten times the input took 4 to 9 times as long. The thread counts (8 mapped, 64 remote), the batch sizes
-and the shuffling of names across directories were chosen by reasoning, and were not measured separately, nor over a real network.
-
-Small files through a memory server were ten times slower than on a mapped pool, and I suspected sequential round trips. But coalescing left only 0.6 requests for each file.
-The 64 threads contended for the one mutex of the host's word cache, which every loaded word takes. Each map of the metadata cache now has up to 64 shards.
-
-| Idle machine with 32 CPUs, loopback | One mutex | Shards |
-|---|---|---|
-| Import of 100,000 files of 8 KiB, one run | 16.0 s, with 452 s of system time | 4.2 s, with 27 s |
-| Their export | 5.5 s | 5.5 s |
-| One mount with 16 clients, operations/s in three runs | 11,300–11,400 | 11,700–12,100 |
-
-## A smaller pool
-
-An import of 40,000 entries with 312 MiB into 166 MiB of data blocks kept 149, 152 and 164 MiB in three runs. With only 560 entries, 2 of 21 runs on a mapped pool
-kept none. Each thread that found the pool full evicted 32 entries or more; [that step is now smaller](automatic-eviction.md#a-small-tree-on-a-full-pool).

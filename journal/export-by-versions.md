@@ -1,50 +1,0 @@
-# `export` proves each name by versions
-
-An entry of the stream claims that a name had some content. Four bugs in a row broke that claim or lost a file, and each fix added a test of times:
-[after a move](bug-export-gives-name-content-written-after-move.md), [between two replacements](bug-export-gives-name-content-written-before-second-replacement.md),
-[between two exchanges](bug-export-gives-name-content-written-between-exchanges.md) and [rotated logs](bug-export-omits-rotated-log.md).
-A modification time can be set back, a birth time can lie in the future, and a lookup after the read cannot tell whether the file was away meanwhile.
-
-## The two proofs
-
-A word never holds the same transaction ID twice (R1). The ID of an inode's slot is its content version, and that of a name's slot is its *name version*.
-
-| Proof | Cost | Serves |
-|---|---|---|
-| The content version that was read equals one from before the name was seen: that of the initial table scan, or of the lookup. A file that was immutable then counts as equal | Nothing for a listed name, since the scan has the slot anyway | Nearly every file, also one that keeps moving |
-| The name version is equal before and after the read | Two lookups | A file that changes all the time, such as a log |
-
-A name without a proof gets the file that it has now. An inode of the scan that then lacks a name joins a worklist. Each round lists the directories again, with new ones, and exports the files under their current names.
-A later entry may replace a path, and the displaced file joins the worklist. The tests of modification and birth times are deleted.
-
-| Option | Verdict |
-|---|---|
-| Only a lookup after the read, with an equal content version | Never succeeds for a growing log |
-| Only name versions | Two more round trips for every file, and a file that keeps moving has no proof although nobody writes it |
-| A read by name in one transaction | Only for files below 1 MiB, so it would be a third mechanism. The numbers below did not call for it |
-| Never repeat a path | The stream has been written when the conflict shows. `log.1` to `log.2` and `log` to `log.1` would stay an omission |
-
-Four threads each rewrote a file and exchanged it with another every millisecond, beside 150 exports through a server. Three runs, with both versions at the same time:
-
-| | Exports with exit status 1 | Exports with content that its name never had | Time |
-|---|---|---|---|
-| Before | 136, 133, 141 | 7, 9, 6 | 9.1 to 9.9 s |
-| After | 0 | 0 | 9.2 to 9.6 s |
-
-## What I had wrong
-
-- **"tar and `import` allow a repeated path."** `import` writes the files of a batch in parallel, so the earlier entry could win. It now splits a batch at each repeated path. The `import` of 1.2.0 [now refuses such a stream](bug-previous-import-drops-files-of-repeated-paths.md).
-- **"A removed name needs no proof."** The old code exported a moved file under a name that nothing had taken, with later content. Giving that up sends such files to the worklist, which therefore must follow them into new directories.
-- **"After the first round, every file has been searched for."** A file that had gained a link counted as complete from then on, so that continual links cannot keep it in the worklist.
-  A file that a later entry displaced was therefore dropped before any search. With one new link to each rotated log, 94 of 200 names were missing, with exit status 0. Each file now records whether it has been searched for.
-- **"A new directory at a path of the stream is a conflict."** After `mv output previous; mkdir output`, 52 of 60 files that were moved into `output` were omitted, with exit status 1, although their own paths were free.
-  Such a directory is now merged with the one of the stream. Exporting `previous` again under its new path was rejected, since tar cannot remove the earlier subtree.
-  A file of a merged directory replaces no other file, which would have no name left. Directories with different permissions are not merged, since that could expose a file. Both cases remain reported omissions.
-
-## Limits
-
-- A name is a name in a directory, and a directory keeps the path under which a walk saw it first. If two directories are exchanged, each file stays with its directory.
-- A renamed link of a file that is also linked continually can be missing, without a report. The pool is then in a state that `link` and `unlink` produce as well, after which neither name has existed throughout and either may be missing.
-  The content is in the stream under the other names. Exit status 1 for this case was considered, and would fail every export beside builds that link a compiler into sandboxes.
-
-Tests: `ExportMovedFileTest`, `RecreatedDirectoryTest`, `RotatedFileTest`, and the scripts `regressions/operations/export_*`.
