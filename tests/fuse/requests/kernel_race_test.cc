@@ -10,6 +10,12 @@
 namespace poolfs::test {
 namespace {
 
+File create_remote_file(FileSystem& host, const std::string& name, mode_t mode) {
+  File file = REQUIRE(host.open_at({}, kRootInode, name, O_WRONLY | O_CREAT, mode));
+  REQUIRE(file.write({}, 0, std::as_bytes(std::span(std::string_view("remote")))));
+  return file;
+}
+
 class KernelRaceTest : public ObservedMountTest {
  protected:
   void SetUp() override {
@@ -46,8 +52,7 @@ class KernelRaceTest : public ObservedMountTest {
     const auto host = REQUIRE(FileSystem::join(REQUIRE(open_pool(pool_location_))));
     std::optional<File> program;
     const auto start_program = [&] {
-      program = REQUIRE(host->open_at({}, kRootInode, "file", O_WRONLY | O_CREAT, 0755));
-      REQUIRE(program->write({}, 0, std::as_bytes(std::span(std::string_view("remote")))));
+      program = create_remote_file(*host, "file", 0755);
       REQUIRE(MountSupport::mark_running(*program, {}));
       observed_->set_hook(
           FUSE_CREATE, "",
@@ -69,8 +74,9 @@ class KernelRaceTest : public ObservedMountTest {
   int change_after_remote_exit(uint32_t opcode, const std::function<int(int)>& change) {
     using enum ObservedMount::HookTime;
     const std::string name = std::to_string(opcode);
-    write_file(remote_ / name, "remote");
     const auto host = REQUIRE(FileSystem::join(REQUIRE(open_pool(pool_location_))));
+    // Not through `remote_`, which would count as a writer until its asynchronous RELEASE.
+    create_remote_file(*host, name, 0644);
     std::optional<File> program = REQUIRE(host->open_at({}, kRootInode, name, O_RDONLY));
     const auto start_program = [&] {
       EXPECT_EQ(chmod((remote_ / name).c_str(), 0755), 0);
