@@ -12,24 +12,25 @@ from pathlib import Path
 from . import library, network_suite
 from .charts import draw_charts
 from .compilation import measure_compilation
-from .main_job import EXPERIMENTS, measure_main_job
+from .main_job import BASELINE_COMMITS, EXPERIMENTS, measure_main_job
 from .programs import prepare_programs
 from .results import Figures, Results, ResultWriter
 from .summary import list_summary_lines
 from .systems import SOURCE_DIRECTORY, enable_fuse_uring
 
 Measurement = Callable[[], dict[str, Figures]]
-DEFAULT_CASES = r"^(mapped|loopback)\."
+DEFAULT_CASES = r"^(mapped|loopback|saturated|builds)\."
 
 
 def name_case(name: str, measure: Callable[[], Figures]) -> tuple[str, Measurement]:
     return name, lambda: {name: measure()}
 
 
-def list_measurements() -> Iterator[tuple[str, Measurement]]:
+def list_measurements(baselines: dict[str, Path]) -> Iterator[tuple[str, Measurement]]:
     for name, experiment in EXPERIMENTS.items():
         for system in experiment.systems:
-            yield name_case(f"{name}.{system}", partial(measure_main_job, experiment, system))
+            yield name_case(f"{name}.{system}",
+                            partial(measure_main_job, experiment, system, baselines))
     yield name_case("plain-tcp", network_suite.measure_plain_tcp)
     for system in network_suite.CACHE_SYSTEMS:
         yield name_case(f"link.{system}", partial(network_suite.measure_cache, system))
@@ -40,6 +41,16 @@ def list_measurements() -> Iterator[tuple[str, Measurement]]:
         yield name_case(f"compile.{transport}", partial(measure_compilation, transport))
     for count in library.FILE_COUNTS:
         yield name_case(f"capacity.{count}", partial(library.measure_capacity, count))
+
+
+def parse_baseline(text: str) -> tuple[str, Path]:
+    commit, _, path = text.partition("=")
+    if commit not in BASELINE_COMMITS or not path:
+        raise argparse.ArgumentTypeError(
+            f"expected COMMIT=PATH with the commit {' or '.join(BASELINE_COMMITS)}, got '{text}'")
+    if not os.path.exists(path):
+        raise argparse.ArgumentTypeError(f"'{path}' does not exist")
+    return commit, Path(path).resolve()
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -54,6 +65,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--io-uring", action="store_true",
                         help="include the cases of FUSE over io_uring, and enable it in the "
                              "kernel during the run; needs Linux 6.14")
+    parser.add_argument("--baseline", type=parse_baseline, action="append", default=[],
+                        metavar="COMMIT=PATH",
+                        help="the poolfs binary or the source tree of a baseline, instead of "
+                             "its checkout from the Git history; repeatable")
     parser.add_argument("--list", action="store_true", help="print the names of the cases")
     parser.add_argument("--output", type=Path, default=SOURCE_DIRECTORY / "build/comparison",
                         metavar="DIR", help="for results.txt, summary.md and the charts")
@@ -73,8 +88,8 @@ def run_rounds(measurements: list[Measurement], round_count: int, results_path: 
 
 def run_program() -> None:
     arguments = parse_arguments()
-    selected = {name: measure for name, measure in list_measurements()
-                if re.search(arguments.only, name) and (arguments.io_uring or "uring" not in name)}
+    selected = [name for name, _ in list_measurements({})
+                if re.search(arguments.only, name) and (arguments.io_uring or "uring" not in name)]
     if not selected:
         raise RuntimeError(f"no case matches '{arguments.only}'; see --list and --io-uring")
     if arguments.list:
@@ -84,9 +99,10 @@ def run_program() -> None:
     if not arguments.redraw:
         if os.geteuid() != 0:
             raise RuntimeError("root is required, to install and start the peers")
-        prepare_programs(list(selected))
+        baselines = prepare_programs(selected, dict(arguments.baseline))
+        measurements = dict(list_measurements(baselines))
         with enable_fuse_uring() if arguments.io_uring else contextlib.nullcontext():
-            run_rounds(list(selected.values()), arguments.rounds, results_path)
+            run_rounds([measurements[name] for name in selected], arguments.rounds, results_path)
     results = Results(results_path)
     draw_charts(results, arguments.output)
     summary = "\n".join(list_summary_lines(results)) + "\n"

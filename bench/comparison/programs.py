@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from .systems import SOURCE_DIRECTORY, get_baseline_directory, run_command
+from .systems import SOURCE_DIRECTORY, run_command
 
 TOOLS_DIRECTORY = SOURCE_DIRECTORY / "build/bench-tools"
 # The CMake target of the cases whose names contain the key.
@@ -32,14 +32,25 @@ def build_targets(source_directory: Path, targets: set[str], *cmake_options: str
                       "--", "--quiet")
 
 
-def build_baseline(commit: str) -> None:
-    directory = get_baseline_directory(commit)
+def check_out_baseline(commit: str) -> Path:
+    if not (SOURCE_DIRECTORY / ".git").exists():
+        raise RuntimeError(f"{SOURCE_DIRECTORY} has no Git history: pass --baseline {commit}=PATH, "
+                           "or leave that commit's cases out with --only")
+    directory = SOURCE_DIRECTORY / "build/baselines" / commit
     git = ["git", "-c", "safe.directory=*"]  # Under sudo, another user owns the repository.
     if not directory.exists():
         run_command(*git, "clone", "--shared", "--no-checkout", SOURCE_DIRECTORY, directory)
     run_command(*git, "checkout", "--detach", commit, directory=directory)
-    run_build_command(directory / "scripts/install-packages", "build")
-    build_targets(directory, {"poolfs_cli"}, "-DBUILD_TESTING=OFF")
+    return directory
+
+
+def build_baseline(path: Path) -> Path:
+    """Returns the binary. `path` is a source tree, or already a binary."""
+    if not path.is_dir():
+        return path
+    run_build_command(path / "scripts/install-packages", "build")
+    build_targets(path, {"poolfs_cli"}, "-DBUILD_TESTING=OFF")
+    return path / "build/release/poolfs"
 
 
 def install_link_tools() -> None:
@@ -53,11 +64,13 @@ def install_link_tools() -> None:
                       "--channel", "conda-forge", "valkey-server", "ccache")
 
 
-def prepare_programs(cases: list[str]) -> None:
+def prepare_programs(cases: list[str], baseline_paths: dict[str, Path]) -> dict[str, Path]:
+    """Returns the binary of each commit that `cases` name."""
+    commits = sorted({case.partition("@")[2] for case in cases if "@" in case})
+    paths = {commit: baseline_paths.get(commit) or check_out_baseline(commit) for commit in commits}
     targets = {target for word, target in HELPER_TARGETS.items()
                if any(word in case for case in cases)}
     build_targets(SOURCE_DIRECTORY, {"poolfs_cli", *targets}, "-DBUILD_TESTING=ON")
-    for commit in sorted({case.partition("@")[2] for case in cases if "@" in case}):
-        build_baseline(commit)
     if any(case.startswith("link.") for case in cases):
         install_link_tools()
+    return {commit: build_baseline(path) for commit, path in paths.items()}

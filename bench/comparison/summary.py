@@ -21,6 +21,9 @@ PEER_PAIRS = [
     ("loopback.poolfs-tcp-dev", "loopback.moosefs"),
     ("loopback.poolfs-tcp-http", "loopback.nginx"),
     ("loopback.poolfs-replicated-http", "loopback.poolfs-tcp-http"),
+    ("saturated.poolfs-http", "saturated.nginx"),
+    ("saturated.poolfs-replicated-http", "saturated.nginx"),
+    ("saturated.poolfs-replicated-http", "saturated.poolfs-partitioned-http"),
 ]
 
 
@@ -34,7 +37,8 @@ def list_summary_lines(results: Results) -> Iterator[str]:
         if any(cells):
             yield f"| {label} | {' | '.join(cells)} |"
     yield "\n| Throughput of | Divided by | Median | Each round |\n|---|---|--:|---|"
-    baseline_pairs = [(case.partition("@")[0], case) for case in cases if "@" in case]
+    baseline_pairs = [(case.partition("@")[0], case) for case in cases
+                      if "@" in case and not case.startswith("builds.")]  # Those have a fixed rate.
     for pair in baseline_pairs + PEER_PAIRS:
         if not set(pair) <= set(cases):
             continue

@@ -22,6 +22,7 @@ CLUSTER_OPTIONS = {
     "uring": ["--fuse-transport=uring"],
     "http": ["--fuse-transport=dev", f"--http-port={FIRST_HTTP_PORT}"],
     "tcp": ["--transport=tcp"],
+    "partitioned": ["--servers=3"],
     "replicated": ["--servers=3", "--replicas=2"],
 }
 NGINX_CONFIGURATION = """
@@ -45,10 +46,6 @@ class Mounts:
     has_own_capacity: bool = False
     has_budget: bool = False
     urls: list[str] = field(default_factory=list)  # If set, clients use these instead.
-
-
-def get_baseline_directory(commit: str) -> Path:
-    return SOURCE_DIRECTORY / "build/baselines" / commit
 
 
 def run_command(*arguments: str | Path, directory: Path | None = None,
@@ -148,7 +145,7 @@ def start_poolfs(directory: Path, mount_count: int, features: list[str],
             mounts.urls = [f"http://127.0.0.1:{FIRST_HTTP_PORT + index}"
                            for index in range(mount_count)]
         yield mounts
-    if "replicated" not in features:  # Otherwise the file is only one member of the pool.
+    if not {"partitioned", "replicated"} & set(features):  # Otherwise the file is one member.
         run_command(binary, "fsck", directory / "pool")
 
 
@@ -188,14 +185,14 @@ def start_nginx(directory: Path, address: str, port: int) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def start_system(system: str, mount_count: int) -> Iterator[Mounts]:
+def start_system(system: str, mount_count: int, baselines: dict[str, Path]) -> Iterator[Mounts]:
     """`system` is tmpfs, nginx, moosefs, floor-TRANSPORT, or poolfs with hyphenated features.
 
-    The suffix @COMMIT selects the poolfs of that commit.
+    The suffix @COMMIT selects the binary `baselines[COMMIT]`.
     """
     name, _, commit = system.partition("@")
     kind, *features = name.split("-")
-    binary = get_baseline_directory(commit) / "build/release/poolfs" if commit else POOLFS
+    binary = baselines[commit] if commit else POOLFS
     with create_scratch_directory() as directory, contextlib.ExitStack() as stack:
         if kind == "tmpfs":
             yield Mounts([directory] * mount_count)
