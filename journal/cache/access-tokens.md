@@ -65,3 +65,15 @@ A token names paths and not inodes. The check then needs no lookup, and a direct
 
 The ID is 28 bits of the name's hash, in a range of user IDs above 2^31 that systems leave unused. `token create` refuses a name whose ID is taken. The table scan, export and import needed no change.
 A test shows the same number of round trips for a PUT with and without a token.
+
+## Timing in version 1.3
+
+Each daemon with a listener checks the token table three times a second, with one request to the pool. It accepts a token only if such a check has started within the last second.
+So every listener refuses a revoked token after at most a second, and `token create` and `token revoke` return only after that second. A download that has started is not interrupted.
+`token revoke` also works on a full pool. If all of `--max-hosts` are in use, it asks the daemons with a listener to store the revocation, which takes several seconds and needs one that is not `--read-only`.
+
+If the pool does not answer, a request with a token of the pool waits, and fails as unavailable (HTTP 503) after `--reconnect-timeout`. Otherwise a token adds no pool request.
+
+Lines are written every 100 ms, and no request waits for them. If the file lags by 16 MiB, further lines are dropped, with a warning.
+So are the lines for a pipe without a reader. A daemon that stops waits at most 2 s for the reader of a pipe.
+A file that was renamed or removed is created again, so `logrotate` needs no signal. SIGHUP would stop the daemon.

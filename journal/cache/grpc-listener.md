@@ -97,3 +97,29 @@ shows no large difference, and does not show that gRPC is as fast. It predates t
 | nginx WebDAV | 5.61 | 3.07, 2.79 to 3.25 |
 
 The median over gRPC is 3% higher, which is well inside the range of the other two. Bazel's own work dominates all three.
+
+## Limits in version 1.3
+
+It has up to 2,048 connections, and closes further ones at once. It runs 1,024 calls at a time, and further calls wait.
+A call that waits for its client ends after `--http-idle-timeout` without traffic on its connection, and after ten times that duration without a whole message.
+While 1,024 calls run, a message must take less than one such timeout, and a connection closes once a call has waited on it for 5 s without traffic.
+Traffic does not prevent that if more than 512 calls from its address have waited for so long.
+
+Transfers share the [buffers and rules of admission](../../docs/guide/http.md#limits-and-metrics) of HTTP. Beside those, a call holds one request, one response and the state of zstd, and the gRPC library buffers up to 1.5 MiB more for it. The library cancels calls if its buffers reach 5.5 GiB.
+
+The flow control window for uploads is 1.5 MiB. With small messages, as Bazel sends them, a connection uploads 70 to 80 MiB/s at a round trip of 10 ms.
+Downloads have no such limit.
+
+After SIGTERM, a gateway asks its clients to reconnect, and waits for their calls. An idle client that does not answer delays the exit by up to 20 s.
+
+The empty blob always exists. A hash of 64 digits is accepted if it is the content's SHA-256 or BLAKE3.
+
+`FindMissingBlobs` looks up 16 groups of 128 digests at a time. A batch upload that decompresses to more than 3 MiB stores one blob at a time. `Write` ends early if a blob of at least 1 MiB exists.
+
+`poolfs bench grpc://HOST:PORT/INSTANCE` stores and verifies an action result and a blob for each object. gRPC cannot remove them, so a long run needs a tree with a budget, and `--external-eviction`.
+Each gateway is a separate argument. For `grpcs://`, `SSL_CERT_FILE` selects the trusted certificates.
+
+Bazel 7 and 9 are tested with this recipe, also while entries are evicted, a gateway is restarted, or a replicated pool loses a server. Bazel fails a build if no listener answers at its start.
+Buck2 and Pants use the same protocol, but have not been tested.
+
+A warm build of 1,000 actions takes 3.1 s over gRPC, over HTTP and from nginx alike. `python3 -m comparison.bazel`, run as root in `bench/`, measured that on a 32-core AMD EPYC machine.

@@ -45,3 +45,20 @@ The 64 slots for reads are not measured. At a round trip of 2.3 ms they allow 28
 
 Loading the free space reads 200 kB, so only objects above 8 MiB do it. Orphans count as used, so the listener reclaims them before it refuses.
 Concurrent uploads are each compared with the same free space.
+
+## Limits in version 1.3
+
+Each listener runs 64 reads and 32 changes at a time. Further requests wait in arrival order, and reads never wait for changes. A large transfer queues
+again after at most 2 MiB, and takes no slot while it waits for its client.
+
+A queue is *overloaded* once its waits have exceeded `--http-max-queue-delay` (250 ms) for half a second in which it has not shrunk. A request that would wait longer
+then gets 503 with `Retry-After: 1` at once, and the others proceed at the full rate. An outage is no overload. Nx's requests always wait, since a refusal fails its build.
+
+In a tree with a [budget](../../docs/guide/eviction.md#limits), an object above half of that gets 413. In any other tree, an object above 8 MiB must fit into the space that is free when its headers arrive, or for a chunked body after 8 MiB. So an upload cannot make
+`prune --watch` empty the cache. Keep `--min-free` above the largest object.
+
+A transfer takes up to 10 MiB of buffers, whatever the object's size. All downloads of a process share 256 MiB, and so do all uploads.
+Beyond that, or beside 32 other downloads above 2 MiB, a transfer proceeds in parts of 64 KiB. A lookup in `ac/` also reads its action result and its trees whole, each of up to 64 MiB. Only two lookups at a time read more than 2 MiB.
+
+A busy connection has a thread of its own, and gives it up after a pause of 100 ms or a 503. A connection closes after `--http-idle-timeout` (120 s) without traffic. With 2,048
+connections open, a new one displaces one that has sent no valid request, or an idle one. It ends a transfer only if no connection is idle.

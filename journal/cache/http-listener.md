@@ -94,3 +94,54 @@ A retry would also be correct, but can repeat for ever. Now the transaction that
 libmicrohttpd 0.9.75 uses the first of two `Content-Length` headers, accepts a space before the colon, and appends a folded line to the header's *name*.
 Looking for known prefixes in names is not exact, since `Content-: 5` followed by ` Length` becomes a valid header. A folded header is the only one whose name the library has
 copied to an address after its value, so the listener tests that. `AmbiguousFramingEndsTheConnection` fails if another version changes this.
+
+## Details of requests in version 1.3
+
+| Method | Effect | Round trips to a memory server |
+|---|---|---|
+| `GET`, `HEAD` | Returns a regular file, or one `Range` of it, and records the use for [eviction](../../docs/guide/eviction.md) | 1 for a miss, or an object in the host's [content cache](../../docs/guide/mount.md#memory). Otherwise 2 up to 2 MiB, or 1 for a small object that is in the [partition of its name](../../docs/operations/partitions.md#space). The first request after the replacement or removal of an object that the host has read four times takes one more. A hit also commits the use, at most once a second for each object |
+| `PUT` | Publishes an immutable file atomically, and creates missing directories. The status is 201, or 200 for Nx's paths, which end in `v1/cache/HASH` | 1 for a new name and 2 for a replacement, up to 2 MiB |
+| `DELETE` | Removes a regular file | |
+| `MKCOL`, `PROPFIND` with `Depth: 0` | The part of WebDAV that sccache uses | |
+
+A host's first request in a directory takes one more round trip, and its first `PUT` there three more.
+
+An object of up to 2 MiB is read or published in one transaction. Concurrent `PUT`s of one name all succeed, and one of their bodies remains.
+Large `PUT`s of the same bytes to one name by one user share one file on all hosts, so they take the space of one. If the name has those bytes already,
+the file stays and gets a new modification time. A `PUT` is large if it exceeds both 2 MiB and 1/4,096 of the pool.
+A change is dropped if its client has closed the connection before it starts. Once started, it takes effect regardless, and later requests for that path to the same listener
+wait for it; calls on the mount do not. A client may shut down only its sending side. On another machine it then needs HTTP/1.1, and may get a `100 Continue`, as may one that pipelines.
+
+An interrupted `PUT` leaves no file, even if the daemon is killed. Directories are created only once the whole body has
+arrived. A new directory gets its parent's mode, and a file its directory's read and write bits. If a mutable
+file is written during a `GET`, or its mode or owner changes, the connection closes early. A `Range` of a large mutable file is read twice.
+
+| Status | Cause, which the body names |
+|---|---|
+| 400 | `.`, `..`, `%2F` or `%00` in a path. A `PUT` with `Content-Range`, `Content-Encoding` or a [wrong digest](../../docs/guide/http.md#bazel-caches). An unsupported precondition. A change from a half-closed client that uses HTTP/1.0 on another machine |
+| 400, and the connection closes | A NUL, a folded or malformed header, `Content-Length` together with `Transfer-Encoding`, a coding other than `chunked`, or a repeated length, coding, `Host` or precondition |
+| 401 | A missing, wrong, expired or revoked token |
+| 403 | No permission, a token for other trees or only for reading, a read-only listener, or a change outside every cache tree |
+| 404 | No such regular file in a cache tree. Symbolic links are never followed |
+| 409 | A directory where a file is needed, or the reverse. A `PUT` whose path ends with a slash |
+| 412 | A false precondition |
+| 413 | The object exceeds half of its tree's [budget](../../docs/guide/eviction.md#limits) |
+| 416 | The `Range` starts beyond the object's end |
+| 431 | The request line and the headers exceed 32 KiB |
+| 503 | The listener is [overloaded](../../docs/guide/http.md#limits-and-metrics), the pool failed, the host was paused beyond its lease during a `PUT`, a half-closed or pipelining client on another machine has acknowledged nothing for 5 s before its change, or the memory server has been unreachable for `--reconnect-timeout` |
+| 507 | The pool is full, or an object above 8 MiB exceeds its [free space](../../docs/guide/http.md#limits-and-metrics) |
+
+A `PUT` with `If-None-Match: *` only creates, and one with `If-Match: *` only replaces. The test is atomic with the publish, across all hosts.
+With `Expect: 100-continue`, a false precondition is also reported before the body is sent.
+`DELETE` obeys both headers too.
+
+Each object has an `ETag`, which is the same on all hosts and changes with the content. `GET` and `HEAD` compare it with `If-Match` and `If-None-Match`.
+A client that resumes a download should send it in `If-Range`, and then gets the whole object if that was replaced meanwhile.
+`Last-Modified` has a resolution of a second, so `If-Modified-Since` never gives 304. `Cache-Control: no-cache` makes a proxy ask each time, which also records the use.
+A change whose precondition names an object's `ETag` is refused. So are a change with `If-Unmodified-Since` or `If`, and a conditional `MKCOL`.
+
+The check of a Bazel action result takes one round trip for each 128 blobs, one more if some of them have not been used in the last second, and one for each 8 output directories.
+Uploads with a Turborepo signature share no file. A client is local if its address is, and is refused if no process has its socket open.
+
+Bazel gets no hit from a `--disk_cache` that it cannot write. A read-only listener therefore also serves what trusted jobs store with
+`--disk_cache=/mnt/pool/cache/bazel`, at the URL above, for one more round trip in each request. With BLAKE3, append `/blake3` to that URL.

@@ -79,3 +79,17 @@ In a Linux 6.1 guest, while one program opened distinct files with `O_PATH`:
 | Files | 20,000 | 40,000 | 60,000 | 80,000 | 160,000 | 240,000 |
 |---|---|---|---|---|---|---|
 | The daemon's `RssAnon`, kB | 22,412 | 36,268 | 50,248 | 62,116 | 65,268 | 61,588 |
+
+## Bounds in version 1.3
+
+| The daemon's private memory | Size |
+|---|---|
+| io_uring buffers | 8 MiB in all, and up to 1 MiB for each thread that had a request in the last second |
+| The metadata cache, for a memory server only | At most 10.8 MiB, allocated when mounting |
+| Network buffers, for a memory server only | About 1 MiB for each large read or write in progress; up to 8 are kept |
+| The content cache of immutable files below 1 MiB, for a memory server only | At most `--content-cache` (512 MiB), allocated as it fills |
+| Files that the kernel knows | About 700 bytes each, for those in use and about 12,000 others |
+| Pages of writable mappings | Copies of up to 256 MiB in all, or 1 MiB per file if that is more. About 100 bytes for each page that has been used, until its mapping ends. Up to 1 MiB for each thread that has read into one |
+
+Before Linux 6.18, the daemon lets about 80,000 unused files accumulate, and then has the kernel forget all of them, as well as the cached parts of sealed subtrees
+that are not in use. That needs root. Another user's daemon keeps each file until the kernel's memory is short.

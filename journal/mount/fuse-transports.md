@@ -86,3 +86,37 @@ another CPU. That thread now sleeps for 2 ms after a FORGET, and the kernel batc
 |---|---|---|---|
 | Woken for each | 10,100 | 11,900 | 12,200 |
 | Batched | 13,100 | 15,000 | 15,600 |
+
+## Threads and signals in version 1.3
+
+| `--fuse-transport` | Requests arrive through | Threads |
+|---|---|---|
+| `uring` | One io_uring queue per CPU, served on the CPU of the calling program | One per CPU (three for a memory server), and up to one for each request that has waited for the network at the same time |
+| `dev` | `/dev/fuse`. After a request, the daemon polls for up to 80 µs, unless other programs need its CPU or another request waits for a memory server | Four, and more under load |
+| `auto` (default) | `uring` if the kernel allows it, otherwise `dev` | |
+
+A kernel with FUSE built in takes `fuse.enable_uring=1` on its command line instead. The io_uring
+threads bind themselves to their CPUs, so `taskset` does not confine them; a cpuset does. The transport needs
+`/sys/devices/system/cpu/possible`, and the mount fails if the kernel refuses the queue of any CPU in that list.
+
+On a machine with idle CPUs, the kernel can move a program to another CPU at each reply, which costs
+two thirds of the throughput on Linux 7.3. The daemon of a mapped pool prevents that by using `SCHED_IDLE`
+while CPUs are idle. It does so only as root, and only if it has a scheduling group to itself, where the
+policy does not lower its share: an autogroup, as a mount without `--foreground` gets outside any CPU
+cgroup, or a cgroup, as `CPUWeight=100` gives a systemd unit. It reaches the policy in about a second, through three
+nice values, and so overrides `renice`. Starting it under `chrt --batch 0` turns this off.
+
+A request that waits for the network gets a thread of its own, and one that waits for a lock needs none. Neither delays another
+request. The kernel itself runs one create, rename or unlink at a time in each directory of a mount.
+
+If the daemon cannot create a thread, it logs that, and requests wait for the threads that it has. If all of those are waiting for further
+requests, such as the write-back of a mapping, these waits fail after a second.
+
+Any signal ends a wait for a lock. Only a signal that kills the program ends another call, as on a local disk.
+Calls fail with EIO once a memory server has been [unreachable for 15 s](../../docs/operations/memory-server.md#outages).
+
+SIGTERM unmounts even while files are open; their later calls fail with ENOTCONN. If a daemon is
+killed, calls in flight fail with ECONNABORTED, EIO, ECANCELED or EINTR, and may have taken effect. The next
+`poolfs mount` on that directory removes the stale mount. The next mount of the same pool on that machine, or
+one that is running, removes the daemon's `/dev/shm/poolfs-host-*` file. If the pool is deleted first, that
+file (one page) stays until a reboot.

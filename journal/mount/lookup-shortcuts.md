@@ -92,3 +92,21 @@ But it runs on [another thread](caller-inspection.md), and context switches were
 | The LOOKUP of an uncached name, which holds the lock shared between two changes | A miss has no other request |
 | A hit's LOOKUP, OPEN and SETATTR | Nothing proves that an OPEN belongs to a LOOKUP, and the touch is a call of its own |
 | READ | With 50 ms added, the reads of a first fetch took no round trip up to 900 kB, 1.1 to 2.2 round-trip times for 1.5 MB and 2.2 to 2.4 for 4 MB. A second fetch took none |
+
+## Conditions in version 1.3
+
+With a memory server, most requests take a [round trip](../../docs/operations/memory-server.md#round-trips). The kernel locks a directory for a whole create or
+rename, so the daemon answers these lookups itself, and the change that follows checks their names:
+
+| Lookup | Condition |
+|---|---|
+| The name of an `O_EXCL` create | It contains `tmp`, and is opened for writing |
+| The source of a rename without flags | This host has created the file, and has not used its name since |
+| The target of that rename | It is in the same directory, and the kernel has no entry for it |
+
+That is the default unless the server's address is loopback; `--presume-lookups` overrides it. It needs a daemon that runs as root without `--allow-idmap`,
+and a 64-bit caller without `no_new_privs`. With `--allow-other`, the directory must be pinned, and its mode must let the caller remove any file.
+
+If two errors apply to such a call, it gets the kernel's, as POSIX permits: that of a read-only bind mount, a mount point, a security module or the target's
+directory precedes EEXIST and ENOENT. A security module checks the file that this host has created, even if another host has replaced it.
+It does not check the removal of a target that was presumed absent.

@@ -93,3 +93,43 @@ a spare block. A loan now returns up to 8 blocks more than it has borrowed, and 
 
 A mutex for each file would have covered only one host, and a lock in the pool needs a record, which a full pool may lack.
 **Open.** The blocks that a host has borrowed when it dies return to the pool, not to the file.
+
+## Exact rules in version 1.3
+
+Writable mappings of a file are coherent across hosts, because one host at a time has their pages. A page fault while any process of the host
+has the file open `O_RDWR` waits for the file's *mapping lock*. Its holder then saves and drops all pages of the file, which takes about 250 ms plus
+the write-back. So hosts that use one mapping at the same time, as with SQLite in WAL mode, are correct but slow.
+Like any other lock, taking it makes the sizes and pages of the mount's other open files current. A fault waits up to 2 s for that.
+A process-shared mutex or semaphore in a mapping [never wakes a waiter of another host](../../docs/known-issues.md#mappings). LMDB uses such a mutex, so its writers on several hosts need a lock file.
+
+The mapping lock blocks no `read`, `write` or lock. It also ends with the host's last such descriptor and mapping, or when the host is dead or expired.
+So a fault waits up to a lease for a paused host, and so does a call that needs the same page. A fatal signal ends the wait.
+A truncation that shortens the file on that host waits for the fault. If another host shortens the file meanwhile, its `open` and that host's lock requests [can wait too](../../docs/known-issues.md).
+
+The kernel reports neither `mmap` nor a store, and all mappings of a host share their pages. So a load, `sendfile`, and even a
+fault through a read-only descriptor need the mapping lock while that host has the file open `O_RDWR`. A host that only reads avoids it with
+`O_RDONLY`, and one that also uses `write`, with `O_WRONLY` for that.
+
+Stores are saved at `msync`, `fsync` and `close`, at any unlock on the mount, and when the file's path is given to `stat`, `rename`
+or `link`. `munmap` starts saving them, and waits for that from Linux 6.16 on. Saving sets the modification time, unless this host has set it since the store.
+
+Only the changed bytes are written, so a `write` to other bytes of the page stays. But a store of the value that the page already has
+leaves no trace, and neither does a store beyond the kernel's cached size. So if **another host** has written to a page, or has extended the file within it, between its fault and the saving of its stores, the changed bytes are
+saved, and the saving counts as failed with EIO. For a page beyond the [limit on copies](../../docs/guide/mount.md#memory), none is saved. Take a lock that covers whole pages, or the file.
+Rarely, a fault that overlaps this host's own extension of its page gives that error too, since a stored zero then looks like the kernel's padding.
+
+In an outage beyond the timeout, the calls that save stores fail with EIO. The daemon keeps up to 256 MiB of such pages, and saves them when the server is back,
+before any later call on their file. It discards them if a `close` releases a lock meanwhile, or at an unmount.
+
+A host loses its mapping lock if it is fenced, or if another host takes the lock after its lease. Its stores are still saved if the file has not changed since,
+and no other host has or has requested the lock. Otherwise they are discarded with EIO.
+
+After a failure other than an outage, the mapping shows the file's content again. The next `msync` or `fsync` of each open descriptor returns the error, and until then
+every `close` of an `O_RDWR` one does, and the first `rename` or `link` of the file on that host. An unlock of that file takes effect, and reports discarded stores too.
+So does the first `stat` of its path, or with `--allow-other` the first permission check.
+
+A `read` from the same mount into a mapping is safe, if the daemon may trace the process, it is a 64-bit one, and the kernel has
+`CONFIG_TASK_IO_ACCOUNTING`, as Debian's has. Other direct reads into
+a mapping (AIO, io_uring, `O_DIRECT` on another file system, or another FUSE mount) must not overlap an `mmap` or `truncate` of the
+mapped file, a write to the same page, or another host's request for the mapping lock. The kernel then drops the pages that the read is still filling, and reports no error.
+The daemon watches up to 64 recently saved pages (before Linux 6.16, only unchanged ones), and counts a loss in one of them as a failed saving.

@@ -54,3 +54,20 @@ With pins, each FUSE request is also one `read` and one `writev`.
 A hit has 10 context switches in the daemon, one for each request and round trip. A publish has 14, or 21 with the option, whose three inspections run on another thread.
 Each inspection replaces a round trip under the directory's lock, and the option is off on loopback. Keeping its results, or reading on the request's thread, would add a guess about
 the caller or [a wait without a timeout](caller-inspection.md). So only [the cache of words](../servers/word-cache.md) has changed this path.
+
+## Counts in version 1.3
+
+Without `--allow-other`, a name is cached only if everyone may search its parent (`chmod a+x`), since a cached name skips that
+check. Each other directory of a path costs one request, and a rename has two paths:
+
+| Operation, D uncached directories deep | Requests that the program waits for |
+|---|---|
+| Miss | D + 1 |
+| Open, read, `futimens`, close | D + 5 |
+| Create, write, close, rename | 3 D + 7 |
+
+With `--allow-other` the kernel checks permissions too, with one more request for each check. On a mapped pool that costs a build cache
+about a third of its throughput, and is what keeps users apart.
+
+Creating, writing, renaming and reading a file take no request for extended attributes. A truncation or `chown` takes one, which needs no round trip.
+A kernel that knew a directory under an earlier name starts to cache its pinned name only once it has evicted that entry. During the 2 s for which `unpin` waits for a directory in use, `getcwd` can fail there.

@@ -95,3 +95,10 @@ At first, each rename and removal of a directory looked up its lock record, whic
 | Only if the inode has a flag that its first mark sets (chosen); equal to no check at all | 1,978 | 1,849 |
 
 The mark already wrote the inode's slot, so the flag adds no word to its transaction. All eight flag bits were taken, but that of an immutable file has no meaning for a directory. Some older pools have it set, which costs only the lookup.
+
+## How the daemon finds mounts in version 1.3
+
+| Where the rename runs | How the daemon knows | Current |
+|---|---|---|
+| On the mount's host | It visits every process at each rename of a directory, which takes 1.6 ms with 500 processes | At once. A mount namespace that did not have the pool is read again within a second |
+| On another host | The mount's host keeps a *mount mark* in the pool on the directory and its ancestors | Shortly after a mount or unmount in the daemon's mount namespace, and within about a second in another |
