@@ -1,7 +1,7 @@
 /*
  * One replicated member of src/server/replication: no reply is stale or is lost later, at most one
  * primary is sole, and a primary serves again when the faults have ended. The rules are those of
- * docs/operations/replication.md, and the inlines have the names of the C++ functions.
+ * docs/internals/replication.md, and the inlines have the names of the C++ functions.
  *
  * verify: -DMAX_FAULTS=2
  * verify: -DMAX_FAULTS=3 -DMAX_REQUESTS=1

@@ -40,3 +40,34 @@ could wait three or four times instead of 20. A locked instruction waits for ear
 the write-backs deferred to points that the transaction layer names in the batch, and it adds crash states that
 are no prefix. It would save about 3 µs a commit, against about 10 µs for one FUSE request. It should wait for
 CXL hardware, where it can be measured and tested with a real power loss.
+
+## The probes of check-fabric
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+Before `mkfs`, run this on each host, within two minutes of each other:
+
+```sh
+poolfs check-fabric /dev/dax0.0 --hosts 4
+```
+
+The hosts wait for each other, run three probes for 10 s, and all exit with 1 if any of them saw a violation.
+
+| Probe | Fails when |
+|---|---|
+| All hosts increment one 16-byte word by CAS | An increment is lost, or a load returns halves of two words |
+| Each host writes a payload and then swaps a version word | Another host sees the version without its payload, or never sees it |
+| Each pair of hosts stores, fences and loads the other's word | Both miss the other's store |
+
+The check uses the first 2 MiB, and leaves them zero-filled. It refuses a pool that has any other byte than zero
+there, or in 1,024 samples of the rest, so it cannot damage a file system. After an interrupted check, run
+`poolfs check-fabric POOL --reset` on one host. A pass shows that no violation occurred in that run, and does not
+prove that none can.
+
+To see it work without a fabric, use two processes and a file:
+
+```sh
+truncate -s 2M /dev/shm/scratch
+poolfs check-fabric /dev/shm/scratch & poolfs check-fabric /dev/shm/scratch
+wait; rm /dev/shm/scratch
+```

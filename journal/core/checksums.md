@@ -59,3 +59,54 @@ File data is not corrected, since a cache can compute it again.
 `File::read()` returned the bytes before a failed part as a short count, which its callers take for the end of the file.
 
 The first repair removed a file with damaged data by its inode number, and so deleted one that a host had rewritten in place since the check. It now compares the content version.
+
+## Every case of repair
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+### Checking a pool
+
+```sh
+poolfs fsck /dev/shm/pool              # --json for scripts
+poolfs fsck --data /dev/shm/pool       # also reads every file
+poolfs fsck --repair /dev/shm/pool
+```
+
+`fsck` is safe on a mounted pool, and blocks no host. It finishes transactions that are in flight, as any
+host would, and without `--repair` changes nothing else. A crash never makes it necessary. It needs about 130 bytes of memory
+per file.
+
+| exit status | meaning |
+|---|---|
+| 0 | Consistent: every unit of every heap has exactly one owner, and names, listings, counts and the base image agree. |
+| 1 | Damaged, or not readable as a pool. Each error names the object, for up to 100 errors of a class. |
+| 3 | Hosts kept writing for 4 s, so only each table entry by itself and the base image were checked. No error was found. |
+| 4 | No error was found, but the file must be [accepted](../../docs/operations/maintenance.md#copies-and-power-loss) before it can be used. |
+
+Damage comes from a stray write to the pool, faulty memory or a wrongly fenced host. A mount answers EIO
+where it finds a damaged structure, and `status` exits with 1 for a damaged cache tree. A joining host logs and skips a host record whose reservations, removal
+logs or other words are damaged, and `fence --powered-off` resets a record that `status` shows as `invalid`.
+
+### Checksums and repair
+
+In a new pool, records and file data have checksums, which every access verifies. A damaged block gives EIO on a mount, SIGBUS in a mapping,
+and over HTTP status 503 or a truncated response. Replacing or removing the file still works.
+
+`fsck --repair` takes a host record, and may run beside other hosts. It prints each change, and then checks the pool like `--data`.
+
+| damage | `--repair` |
+|---|---|
+| A page of a running [replica](../../docs/operations/replication.md#damaged-pages), which `--data` also reports | First restores it from the other copy. Fails, and removes nothing, if that member has no backup, or if a page without records and file data is damaged in both copies |
+| File data, or its checksum | Removes the file's names, unless it has changed since the check. A name from the base image is left for `rm` |
+| A block of the checksum file that [`upgrade`](../../docs/operations/maintenance.md#upgrading-a-pool) adds to a base image | Computes it again, unless the 4 MiB of the image that it covers are damaged too |
+| More than one bit in the inode of that file | Replaces the file. Earlier damage of the image is then no longer detected |
+| One flipped bit in a record: an inode, a name, an extent node, a shard table, locks, extended attributes or a cache tree | Corrects it |
+| More bits in the name of a base file or directory that has its original name again | Restores the name |
+| More bits in any other name of a file that is no directory, or in its inode or an extent node unless it is from the base image | Removes the file, and frees its space once no other damage is left. This needs a pass during which no host writes |
+| More bits in the usage record of a cache tree | Counts the tree again, as hosts also do, and frees the old record. The label and the event counts are lost |
+| More bits in the record with a cache tree's budget | Reports it. That tree evicts nothing; remove it with `rm -r`, and repair again |
+| Anything else | Reports it. Copy out what you need through a `--read-only` mount, and make a new pool |
+
+Words, such as table slots, times and bitmaps, have no checksums. `fsck` compares most words with each other.
+A pool from version 1.0 or from `mkfs --no-checksums` has none for records and file data, so `--data` and `--repair` refuse it. To get them, [copy it](../../docs/operations/export.md) into a new pool.
+The base image of such a pool, or of one from version 1.1, gets its checksums from [`poolfs upgrade`](../../docs/operations/maintenance.md#upgrading-a-pool).

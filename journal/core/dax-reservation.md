@@ -14,3 +14,17 @@ would overwrite the pool before any poolfs program runs, so a check in `mount` i
 
 No CXL emulation was needed to test it. `memmap=128M%1024M-1+0xefffffff` makes a soft-reserved range, which has the same default driver.
 Of two such ranges in `tests/guest/run-systemd`, the configured one went to `device_dax`, and the other to `kmem`.
+
+## What has been tested
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+poolfs has never run on CXL hardware. It has run on a DAX device that QEMU guests share.
+
+| Tested | Not tested |
+|---|---|
+| `mkfs`, mounts and a build cache workload on an emulated `/dev/dax0.0`, on Linux 6.1 and 6.12 | A real device, and `upgrade` on any device |
+| The modprobe rule on two soft-reserved ranges, which Linux 6.12 also gives to `kmem` | The rule on a region of the CXL driver, and the remedies above |
+| Mapping a file at a 1 GiB alignment | Coherence and atomicity between hosts on a real fabric |
+| The write-back instructions on DRAM, for results and cost | That written-back lines survive a host's power loss |
+| `check-fabric` between processes, and against simulated defects of each kind | Device latency and bandwidth, poisoned memory, and link failures |

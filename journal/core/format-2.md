@@ -110,3 +110,32 @@ A name record is 8 bytes longer within the same unit, and a listing loads its di
 pairs of `poolfs bench` (4 mapped mounts, 4 s, load average 26 to 50), the operations per second were 0.97, 0.94, 0.96,
 0.97 times those of bc2c8dd when that ran first, and 1.03, 0.95, 0.99, 1.02, 1.04, 1.13 times when it ran second.
 The median is 0.98, and the noise is larger than the difference.
+
+## Every refusal of the upgrade
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+From version 1.3.0 on, hosts and servers are [upgraded one at a time](../../docs/operations/upgrades.md). To upgrade an earlier version, unmount every host, stop the servers,
+install the new binary, and start them again. The [changelog](../../CHANGELOG.md) has each release's further steps. A striped pool [must be converted](../../docs/operations/upgrades.md#converting-a-striped-pool).
+
+Every command refuses a pool of an earlier [format](../../docs/internals/format.md). Unmount it on every host, stop its memory
+server, and convert it in place, on a machine that has the file or the device:
+
+```sh
+poolfs upgrade /dev/dax0.0 --fence-hosts
+```
+
+It checks the pool like `fsck`, and then rewrites each name: about 5 s per million files. Contents and
+attributes stay as they are, but `st_ino` changes for files outside the base image. There is no way back.
+If it is interrupted, run it again; until then neither release mounts the pool.
+
+| it refuses, and leaves the pool as it was | what to do |
+|---|---|
+| while a process on this machine uses the pool, or a host sends heartbeats | Unmount or stop it. |
+| while a host has not left the pool, unless it was a mapped process on this machine that is gone | Make sure that the host and the server are gone, and add `--fence-hosts`. A mapped host that resumes corrupts the pool. |
+| a DAX device, since a mount that is starting on another machine is undetectable | Make sure that no machine has a poolfs process for the device, and add `--fence-hosts`. |
+| if it lacks a data block for each name of 153 to 160 bytes, and one more | Mount it with the previous release, and remove files. Nothing else needs space. |
+| if the pool is damaged | Copy out what you need with the previous release. |
+
+`upgrade` also adds checksums to a base image from version 1.1 or earlier, or says why it could not. They take 0.1% of the image's size from the data heap, and cover the content as it is then.
+For a partitioned or replicated pool, or one in use, run `poolfs upgrade --base-checksums POOL` with the location that a mount uses. Mounts that start afterwards verify their reads.

@@ -102,3 +102,35 @@ after (3862891). The change also has the check codes of `damaged-host-records.md
 
 The first run before and the last run after waited 12 to 17 s for the hypervisor's CPUs. The medians differ by
 less than 1%, which is within the noise.
+
+## What detects a copy
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+A pool file is marked as in use from its first mount or server until the last one has exited and written it to
+storage. A file that is copied during that time, or whose machine loses power, has pages of different ages.
+`mount`, `serve` and `fence` refuse it, and name the cause. A server whose file is on a disk keeps a [log](../../docs/operations/durability.md), and recovers from a power loss by itself.
+
+| event | what to do |
+|---|---|
+| Mounts or the server were killed | Nothing. The next one that exits cleanly as the last user clears the flag. |
+| You want to copy or move a pool | Stop the server and every mount that maps it, and wait for them to exit. `umount` returns earlier. |
+| The machine lost power or rebooted while a mount had mapped the file | Make a new pool, or accept the file. |
+| The file or device is a copy of a pool that was in use, or an incomplete copy | The same. |
+| A host of a DAX device lost power | Nothing to accept, since a device has no page cache. Its record is recovered as for any [failed host](../../docs/operations/maintenance.md#failed-hosts). |
+
+```sh
+poolfs fsck --accept /var/lib/poolfs/pool
+```
+
+This checks the file, and accepts it if no error is found, or in any case with `--force`. Every earlier host is
+declared dead, and fails with EIO if it reconnects. **`fsck` cannot check file content: a file that was written
+shortly before the event may hold wrong bytes.** A new pool is the safe choice for a cache.
+
+The evidence is in the pool's content, so it depends neither on the file system nor on the tool that restores a copy.
+The kernel records in a pool file that a process has ended, even after SIGKILL, and a live copy lacks that record. Counters at
+both ends of a file or device expose a copy that began before a use or spanned one, and an interrupted restore.
+
+Stop every mount and server before you restore: one whose pool is overwritten fails with EIO. The counters advance once per
+clock tick, or every 67 ms on a device. They miss a copy only if every user is paused or killed within that time of its start, which
+matters for a device, and for a file that is restored under the paused process.

@@ -68,3 +68,51 @@ moves nothing.
 
 Two small batches for each host and tick, on a thread of their own so that the polling delays no
 heartbeat. `journal/cache/last-use.md` has the main job's figures for both changes.
+
+## Rules and bounds in full
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+### Pool time
+
+Each host advances the pool time with its monotonic clock. Four times a second it catches up with one
+word in the pool, and writes its own time there. Operations only read that word, of which each partition has a copy. Wall clocks vote:
+
+| situation | the pool time |
+|---|---|
+| Half or fewer of the live hosts are ahead, behind, or step their clocks | ignores them |
+| More than half are ahead of it | steps forward to their clocks |
+| More than half are behind it | runs up to 10% slower until they have caught up |
+| More than half are behind it by over a day, or a single host by over two years | steps back, with a warning in the log. Nothing else makes it run backwards |
+| A host joins a pool without a live host | is that host's clock, unless the pool's last time is later. `mkfs` sets the first |
+| A host joins while all others are paused or dead, and not yet expired | continues from their last time |
+| A paused or dead host is not yet expired | counts it for a running host's clock if its last heartbeat had the same skew, and otherwise for no change |
+| Hosts run one at a time, and each dies within a lease | lags by the idle periods between them, but only by those of the last two leases of running time |
+| A clock is before 2020 | ignores it |
+
+So a host in the year 2100 moves the pool there only while it is alone, and the pool returns once
+that host has left or is outvoted. Files stamped meanwhile keep their times, and `prune` evicts them
+first.
+
+`make` compares timestamps with its own machine's clock. It warns of a time in the future on a host
+that is behind the pool time, and still orders the pool's files correctly. Synchronize the clocks if
+a build compares files in the pool with local ones.
+
+### Accuracy
+
+Two changes on different hosts can be stamped in the wrong order only if they are closer together
+than the hosts' pool times differ. Within that bound, a host still stamps later than every change
+time that it has seen by `stat`, and later than the previous change of the same file.
+
+| host | differs by |
+|---|---|
+| Running, with any skew and 100 ppm of drift | under 1 ms (median 0.2 ms). A network adds its round trip |
+| Just joined, with a skewed clock | up to 7 ms, for up to 1.5 s. The join waits up to 250 ms for the next write of the word |
+| Just joined, with a skew under 0.3 s | up to that skew, for about a second |
+| Resumed from a pause in which its clocks stood still | up to 250 ms, for 250 ms. Through a memory server, up to 500 ms for the host's first request. If that request changes a name, mode or owner, it can carry the time of the pause |
+| Paused or delayed within a call | the length of that delay, until the call returns. By then it has stored a new time if the delay was over 1.25 s for a remote write, or over 0.1 s for a directory that another host has changed meanwhile |
+| While a majority starts or stops slowing the pool time | up to 25 ms, or 100 ms through a memory server |
+| A library host without maintenance threads | up to the interval between its calls of `run_maintenance` |
+
+The first two rows and the duration in the fourth are measured, with three hosts on a 32-core virtual
+machine at a load average near 100, mapped and over loopback TCP. The rest follow from the intervals.

@@ -47,3 +47,56 @@ bitmap. Their sum answers `statfs`, and refuses a full heap without scanning 50 
 
 A refused write kept the up to 256 blocks that its refills had gathered, and other workers then got
 ENOSPC for one block. An operation now returns its reservation before it reports ENOSPC.
+
+## Sizes of the resources
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+### Creating a pool
+
+```sh
+poolfs mkfs /dev/shm/pool --size 8G                            # a file
+poolfs mkfs /dev/dax0.0 --base /srv/sysroot --seal usr --force # a device, with a base image
+```
+
+| | pool file | DAX device |
+|---|---|---|
+| size | `--size`, allocated at once | that of the device |
+| needs `--force` | unless the file is absent or empty | unless every byte is zero |
+| refused even with `--force` | while a process on this machine has the pool open | also while `status` lists a host that is not provably dead, however old its heartbeat: unmount or [fence](../../docs/operations/maintenance.md#failed-hosts) it |
+| after a failure or a kill | The old file is intact, and nothing is left behind. `--force` therefore needs room for both. | Bad options change nothing. A failure during the copy leaves no file system. |
+
+A new file has mode 0600, and a replaced file keeps its mode, owner and ACL. Size, capacities, lease and
+[base image](../../docs/guide/base-image.md) are fixed for the life of the pool.
+
+### Sizing
+
+A pool has five resources. `--max-entries` sizes the last four, at about 327 bytes per entry, and the
+data heap gets the rest. An entry is an inode or a name outside the base image, so a file takes two.
+
+| resource | one is used by | capacity |
+|---|---|---|
+| `data_blocks` | each 4 KiB of a file, rounded up | the remaining space |
+| `records` | each inode and each name | the entries, or `--records` |
+| `word_lines` | each inode, and each host that contends for a directory; a remote host takes up to 8 there | 5/8 of the entries, or `--word-lines` |
+| `listing_pages` | up to 15 names of one directory | 1/4 of the entries, or `--listing-pages` |
+| `table_slots` | each inode and each name | 85% full when the records run out |
+
+A directory with one file takes five entries. `df -i` shows the used share of whichever of the last four
+resources is scarcest.
+
+The default of one entry per 4 KiB suits a mean file size down to 8 KiB. For a farm of 48 hosts with a
+512 GB pool and a 120 GB base image:
+
+| mean object size | files when full | option | space for data |
+|---|---|---|---|
+| unknown, or down to 8 kB | up to 47 million | none: 96 million entries | 360.7 GB |
+| 11 kB | 30 million | `--max-entries 80M` | 365.7 GB |
+| 100 kB | 3.8 million | `--max-entries 10M` | 388.1 GB |
+| 1.3 MB | 0.3 million | `--max-entries 2M` | 390.7 GB |
+
+The default costs 8% of the data space, and a [durable server](../../docs/operations/durability.md#memory) keeps that part in memory. Otherwise keep it unless you know your objects: too few entries can only
+be corrected by a new pool.
+
+`--max-hosts` defaults to one per 32 MiB, between 8 and 256, and each host takes about 3.4 MB of a pool
+of this size. A machine that loses power keeps its record until it is [fenced](../../docs/operations/maintenance.md#failed-hosts), so allow for some.

@@ -63,3 +63,29 @@ Step 3 adds stores to each change, and steps 4 and 5 replace most tables of the 
 The first version took its flags from the command line alone, so `systemctl reload` undid a `remount,ro,noexec`. It also accepted any pool.
 The flags now come from mountinfo too: `statvfs` does not tell a read-only mount point from a read-only superblock, and only the latter stops HTTP uploads.
 The pools are compared by ID, since one pool has many locations.
+
+## Every effect of a replacement
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+```sh
+poolfs mount --replace POOL /mnt/pool OPTIONS    # for the unit: systemctl reload poolfs-mount@NAME
+```
+
+This starts the installed binary, with new options, in place of a running daemon. No call fails, waits or runs twice. It needs root and Linux 6.5,
+a free host record, and a version that [can share the pool](../../docs/operations/maintenance.md#upgrading-a-pool) with the running one. It refuses another pool, a copy and an id-mapped mount point, and fails if the old daemon does not answer.
+The new mount keeps the old one's `ro`, `noexec` and `nosymfollow`; [`mount -o remount`](../../docs/guide/installation.md) clears them.
+
+| What uses the old daemon | What happens |
+|---|---|
+| Paths below the mount point | They lead to the new daemon from one instant on, with another `st_dev` |
+| An open file, a running program or a working directory there | That instant comes only when there is none. After `--replace-timeout` (60 s), the command fails and changes nothing |
+| A bind mount, such as a container's, or the copy of the mount in another mount namespace, such as a service's or a sandbox's | It delays nothing, and stays on the old daemon with its restrictions, files, locks and mappings. That daemon exits after the last one |
+| The HTTP and metrics listeners | The new daemon takes over the sockets. The old one answers one more request on each open connection |
+
+Only the command's own mount namespace gets the new mount. Restart a service that has its own, as with `PrivateTmp=`, to move it to the new daemon. `systemd-udevd` is such a service, so it keeps the old daemon running until it restarts.
+A mount namespace that is created during the switch copies both mounts. A sandbox that must not see the pool should therefore repeat `umount` until it fails, or cover the mount point.
+
+Until the old daemon exits, the two daemons are [two hosts](../../docs/guide/mount.md#differences-from-a-local-file-system), and `inotify` watches stay with the old one. A host that always runs some
+job outside a container must be drained for an instant, or give each job a bind mount. A daemon that systemd has started for a line of `/etc/fstab` is
+replaced by one outside that mount unit.

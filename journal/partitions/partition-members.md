@@ -68,3 +68,63 @@ wake up together. That took the idle gateway with 64 partitions from 22 to 14 ms
 
 The fault test passes on partitioned pools, except where it fills the pool. `exhaust-data`, `exhaust-records` and `full-pool-faults` require that no call is refused below 7/8 of the
 *pool's* capacity, and were refused from 45% on, because their few directories outside a cache tree were in one partition each.
+
+## Files, failures and high-water marks
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+### Creating a pool
+
+Run the same command on each of at least three machines:
+
+```sh
+poolfs serve /dev/shm/pool --machines cache0,cache1,cache2,cache3 --size 256G --token-file /etc/poolfs/token
+poolfs mount tcp://cache0+cache1+cache2+cache3 /mnt/pool --token-file /etc/poolfs/token
+```
+
+The default of `--partitions` is twice the machine count, up to 64. Another number must be at least the machine count. `--size` is the sum of all partitions, and each partition has
+[two copies](../../docs/operations/replication.md). Give every machine the same `--partitions` when you create the pool. Later, a server takes the count from its files, or from another machine.
+
+With *M* machines and *P* partitions, a machine has up to 2 × ⌈*P* / *M*⌉ files, `POOL`, `POOL.1` and so on, and serves them on consecutive ports from 7468.
+The backups of its primaries are on different machines, so its failure adds at most one primary to each of those.
+
+Each machine creates its own empty files. The first machine then formats the pool over the network, and logs `has formatted the pool`.
+Until then, `mount` and `gateway` wait as for an unreachable server, and other commands refuse the pool. If the first machine is interrupted, it starts again at its next start.
+
+| Other ways | Command |
+|---|---|
+| On one machine, for a test | `poolfs cluster up /dev/shm/farm --hosts 4 --servers 4 --replicas 2` |
+| With one copy | `poolfs mkfs /dev/shm/pool --size 64G --partitions 4` creates `pool` and `pool1` to `pool3`. Move each file to its machine, serve it, and list the servers in that order: `tcp://a:7468,b:7468,c:7468,d:7468` |
+| From another pool, or with another count | `poolfs export OLD_POOL \| poolfs import NEW_POOL`. See [Export](../../docs/operations/export.md) |
+
+A partitioned pool is always reached through its servers. It cannot be mapped, and a member cannot be a DAX device.
+
+### Failures
+
+| Event | Effect |
+|---|---|
+| A server fails, with two copies | Requests to its partitions wait for the [failover](../../docs/operations/replication.md). Other requests continue. They can wait too if a partition has less than 5 MiB for each of `--max-hosts`, since a host then has few writers |
+| A server is stopped, with one copy | Requests to its partition wait. So do joins, and listings of directories that are spread over all partitions. After a write to it has timed out, every call of that host waits |
+| A server restarts while another is unreachable | The restarted partition is used only once the other answers, because every other member must confirm that it is no older copy |
+| The URL has a wrong order, a missing or duplicate member, or a member of another pool | The command fails, and names the servers |
+| A member with one copy in `/dev/shm` is lost in a reboot | The pool is lost. Create it again with `--force`, and mount again |
+| A member is replaced by an older copy | Hosts refuse the pool, and name the member. Serve its latest file again |
+| A file was in use when it was copied, or has lost its [log](../../docs/operations/durability.md#failures) | Stop all servers, run `poolfs fsck --accept --force` on one file of every member, serve them, and run `poolfs fsck` on the URL |
+
+To back up or move a pool, stop all servers, and then copy all files. One member can also move alone while its server is stopped, if it keeps its address.
+
+`fence`, `promote`, `fsck` and `upgrade --activate` take the pool's URL. Hosts get random indices, which `poolfs status` shows.
+
+### Detecting an older copy
+
+Each member holds a *high-water mark* for every other member: the latest batch of that member on which it depends. These events raise marks:
+
+| Event | Marks |
+|---|---|
+| A commit that writes several partitions | Among those partitions |
+| A host joins, leaves, expires or is fenced | All |
+| Each second, on each host | One, in rotation. So after *P* seconds the marks cover all of that host's writes |
+
+After a server has restarted, the first host that needs it compares its history with all marks, and records the result in that member. Other hosts only load that record.
+A running host also notices by itself that a member lacks a batch that it has seen. The loss of a partition's last *P* seconds of local changes therefore goes unnoticed only if
+every host that saw them was killed or is paused. The pool is still consistent then, and a paused host refuses it when it resumes.

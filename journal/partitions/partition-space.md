@@ -73,3 +73,29 @@ In the row before it, the pool has under 6,000 records. I believe that the emerg
 | Partitions, two copies | **333 to 340** | 1,142 to 1,167 | 4,736 to 5,600 |
 
 So writing with two copies is a sixth slower than on stripes. My guess is the cleanup of the commit in two partitions, which is still synchronous.
+
+## The thresholds of placement
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+A new file is normally in the partition of its name. The names of a [cache tree](../../docs/guide/cache-trees.md)'s top directories are hashed over all partitions, so a cache fills them evenly.
+Any other directory starts with all its names in one partition. File data can use the whole pool in either case:
+
+- After a file's second MiB, writes of at least 128 KiB rotate over all partitions. Shorter ones leave the file's partition once only a sixteenth of that is free.
+- New files and blocks avoid a partition that is over half full, and 1/16 fuller than the mean. A lookup or read of such a file takes one or two more round trips.
+- An operation that lacks space tries the emptiest partition before it gives ENOSPC.
+
+A directory whose names make their partition that much fuller *overflows*: its new names spread over the other partitions. Its lookups then take up to three round trips,
+and still need its first partition. So keep a busy directory in a cache tree. Overflowing needs [level 1](../../docs/operations/upgrades.md), which every new pool has, and a few free entries in the directory's partition.
+
+In a cache tree's top directories, the names that start with the same 24 or more letters and digits and a dot share one partition, and are limited to its entries.
+
+The blocks that `fallocate` or a writable mapping reserves for a file cannot leave its partition, and neither can further writes to that file. They get ENOSPC
+once only a sixteenth of that partition is free. Reserving a written range copies it there. `fallocate` evicts entries only for a range of up to half a partition.
+
+Long names, extended attributes and the extent lists of files cannot leave either. They can lack a block once the whole pool is over 7/8 full.
+
+`poolfs status` shows the fullness and the servers of each partition, and so does `partitions` in its JSON. With more than 512 pairs of a host and a partition,
+it estimates each host's reserved bytes from the first partitions.
+
+Each host record takes space in every partition, so a high `--max-hosts`, up to 2,048, needs large partitions. `mkfs` names the minimum.

@@ -78,3 +78,23 @@ The checker found no violation, with clocks known to within 12 ms, and `fsck` pa
 A durable ring of three machines lost power 34 times in 240 s, all machines at once, 3 to 9 s after the previous start. A start takes about 3 s, so some losses may have met a recovery.
 Six gateways made 33,023 `PUT`s of 100 bytes to 300 kB, and read and deleted most of them again. No request failed, the 3,600 remaining objects and the last 18,000 deletions were right, and `fsck --data` passed.
 These power losses drop what was not synchronized, but tear no block.
+
+## The published comparison with version 1.2
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+On one 32-core AMD EPYC machine over loopback, with one core for each server in the first three rows:
+
+| | Version 1.2's layout | Partitioned | Command |
+|---|--:|--:|---|
+| Small objects over HTTP, 4 servers, operations/s | 45,000 to 50,000 | 76,000 to 82,000 | `bench/partition-scaling` |
+| Through mounts, 8 servers | 8,700 to 9,500 | 15,400 to 16,400 | |
+| There, the busiest server's CPU time to the mean | 6.4 | 1.1 | |
+| Writing 1 GiB with two copies, MB/s | 400 | 340 | `bench/large-files` |
+| Reading it | 960 | 1,150 | |
+
+Those figures do not carry over to a slow network. On virtual machines with a round trip of several ms and heavily shared CPUs, partitions gave 48 hosts the same rate over HTTP as version 1.2,
+and 0.6 to 0.8 of its rate through mounts. 1,000 hosts on 32 servers sustained at most 40,000 operations/s there, and less when more was offered.
+[The journal](partitions-on-machines.md) has those runs.
+
+A host has two to eight writers: one for each MiB that a partition has for each of `--max-hosts`. So keep `--max-hosts` low on a small pool.

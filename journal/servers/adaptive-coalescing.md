@@ -80,3 +80,21 @@ On loopback, 8 mounts made 5,500 to 5,800 operations/s with the window, and 5,50
 |---|---|
 | A revocation keeps the epoch | `ReconnectionTest.NewSocketHidesNoRevocationOrRestart` |
 | Members of a group do not learn the broken socket | `BrokenGroupTest.AnyMemberStopsTheDelayedRequest` |
+
+## When batches are coalesced
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+Each round trip is one packet in each direction: about 100,000 per second at a build farm's peak. A VPN in user
+space may carry fewer. A host notices that by a lasting rise of the round-trip time, and then coalesces its
+concurrent batches into fewer requests, down to one per round trip. There is no option, and the guarantees are the same.
+
+| Condition | Behaviour |
+|---|---|
+| Less than 0.2 ms of queueing delay, or at most two batches in flight on average | Each batch is sent at once |
+| More of both | A batch waits for a reply, and then for a quarter of a round trip, at most 0.8 ms |
+| A mount's create, rename or removal, during which the kernel locks the directory | Is sent at once, with the waiting batches, in up to 3 further requests |
+| A batch above 256 KiB | Is never coalesced |
+| A lost packet or a stalled connection | Holds up the batches of its request. Others wait for at most 4 round trips or 100 ms |
+
+A coalesced request and its result are compressed. The server's metrics count it as one batch.

@@ -67,3 +67,27 @@ Operations/s and the host's user + kernel µs for [the mix](word-cache.md#gain),
 | 38,200; 53.2 + 21.6 | 28,100; 63.1 + 33.0 | 33,400; 56.6 + 28.1 |
 
 That is still 0.8 to 0.9 of 19255a7, which sends each batch on a socket of its own. Compressing and assembling the groups has about 5% of the profile. With 16 clients, the ratio was 0.9 before this change, and was not measured again.
+
+## The limits of connections and transfers
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+A host has at most 8 requests in flight to a server, each on a TCP connection of its own. Further batches wait, and small ones then share a request.
+Large transfers never take the last connection, so they cannot delay a heartbeat. A host closes the connections that it has not needed for 10 to 20 s, except one.
+
+| Connections of one host | Light load | At most, as in a stall |
+|---|--:|--:|
+| To an unreplicated server | 1 | 8 |
+| To a primary or a backup, with the one for status requests | 2 | 9 |
+
+If 9 connections of every host would exceed a replica's share of its server's descriptor limit, the hosts lower their 8 requests, down to 3.
+In a [partitioned](../../docs/operations/partitions.md) pool this applies to each member. A reconnection briefly adds up to two.
+A server that runs out of descriptors closes the idle connections of each host except one, and the hosts reconnect as needed.
+
+Reads and writes of 16 KiB or more move directly between the socket and the pool. A host fetches up to 8 MiB ahead of
+a sequential reader of an immutable file, and 32 MiB in all. A write returns only after its reply, and each read of
+a mutable file asks the server, so one such stream transfers at most 1 MiB per round trip. Through a mount, a
+write of 1 MiB takes two round trips unless its buffer is aligned to a page.
+
+`build/release/poolfs_network_bench poolfs --write 1m` measures the transport alone, and `tcp` in place of `poolfs`
+gives plain TCP.

@@ -45,3 +45,57 @@ The 64 threads contended for the one mutex of the host's word cache, which every
 
 An import of 40,000 entries with 312 MiB into 166 MiB of data blocks kept 149, 152 and 164 MiB in three runs. With only 560 entries, 2 of 21 runs on a mapped pool
 kept none. Each thread that found the pool full evicted 32 entries or more; [that step is now smaller](../cache/automatic-eviction.md#a-small-tree-on-a-full-pool).
+
+## What is copied, and the speed of version 1.1
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+### What is copied
+
+| kept | not kept |
+|---|---|
+| regular files, directories, symbolic links, hard links, FIFOs and device nodes | sockets, locks and inode numbers |
+| owners, modes, extended attributes, access and modification times, the [last use](../../docs/guide/prune.md#last-use) and the [origin](../../docs/guide/prune.md#removing-poisoned-entries) | change times, and the origin of directories and images |
+| [cache trees](../../docs/guide/cache-trees.md) with their budgets, independent directories, immutability, and which files `PUT` has stored | the counters of hits and misses |
+| pins, except those of sealed directories | the positions of holes. Each aligned 4 KiB of zeros becomes a hole |
+
+A budget is copied in bytes, also one that was given as a percentage. In a larger pool, run `cache create --max-size` again.
+
+An [image](../../docs/guide/images.md#backups-and-damage) is always exported, as one file.
+
+### The base image
+
+Unsealed files of the [base image](../../docs/guide/base-image.md) are exported as they are now, and imported as ordinary files. Sealed subtrees are omitted,
+since only `mkfs` can seal: create the new pool with the same `--base` and `--seal`. Base files that you had removed then exist again.
+A base directory that holds a hard link to a sealed file cannot be removed, so it is renamed to `.base-*` if the stream has something else at its path.
+
+If the base directory is lost, extract the seals and their ancestors as root, create the new pool from those, and import with the sealed files. In this example, `opt/gcc` is sealed:
+
+```sh
+mkdir base
+poolfs export --include-sealed OLD_POOL |
+  tar -xp --delay-directory-restore -C base --no-recursion ./ ./opt --recursion ./opt/gcc
+```
+
+After `poolfs mkfs NEW_POOL --size SIZE --base base --seal opt/gcc`:
+
+```sh
+poolfs export --include-sealed OLD_POOL | poolfs import NEW_POOL
+```
+
+**Use `--include-sealed` whenever the new base directory is not the original one.** An export without it also omits the hard links to sealed files that the base image has outside the seals. With it, they become ordinary copies.
+
+### Cost
+
+`export` takes one host record, and `import` two. A file above 16 MiB passes through `$TMPDIR`, which needs room for the largest file during an export,
+and for the three largest and 256 MiB during an import. A file that with its holes would take more than half of the free space there becomes a sparse entry, which version 1.1 cannot import. Smaller files take up to 1 GiB of memory.
+
+These are single runs of version 1.1, whose export did not scan the table: `poolfs import POOL < FILE` and `poolfs export POOL > FILE`, with `FILE` on tmpfs, on a shared 32-core virtual machine
+at a load average of 190. The memory server is on loopback. On an idle machine, the 100,000 files take 4.2 s to import through the server, and 5.5 s to export.
+
+| files | import, mapped | export, mapped | import, server | export, server |
+|---|---|---|---|---|
+| 10,000 of 8 KiB | 0.5 s | 0.5 s | 2.6 s | 1.7 s |
+| 100,000 of 8 KiB | 2.1 s | 3.0 s | 21.2 s | 13.5 s |
+| 2 of 50 MB | 0.4 s | 0.4 s | 0.5 s | 0.5 s |
+| 20 of 50 MB | 2.0 s | 3.4 s | 1.8 s | 4.0 s |

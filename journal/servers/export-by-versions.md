@@ -48,3 +48,34 @@ Four threads each rewrote a file and exchanged it with another every millisecond
   The content is in the stream under the other names. Exit status 1 for this case was considered, and would fail every export beside builds that link a compiler into sandboxes.
 
 Tests: `ExportMovedFileTest`, `RecreatedDirectoryTest`, `RotatedFileTest`, and the scripts `regressions/operations/export_*`.
+
+## Every rule of export and import
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+### Export
+
+- Each file is one version, never a mix of two, and its name had that version in that directory. The stream is no snapshot of the pool: a file that is created or removed
+  meanwhile may be missing. With exit status 0, it has every file that existed throughout; one that was moved has its old name or a new one.
+- A file is omitted if it is damaged, if its data does not fit into `$TMPDIR`, or if it has 1 MiB or more and changes during each of 20 attempts to read it.
+  `export` names it, completes the stream, and exits with status 1.
+- A file that is both written and moved during the export, as by a log rotation, is exported last, under its new name. If the stream has that path already, the later entry replaces the earlier one, whose file follows under its own new name.
+  It is omitted in the same way if it is moved again during each of 50 attempts, or into a new cache tree, or to a path at which the stream has a directory or has a file in place of a parent.
+  A move into a directory that has replaced another one also needs a name that the replaced one lacks, and equal owners, modes and attributes of both.
+- If several hard links of a file are renamed during each of 50 walks of the directories, one may be missing. `export` names the file, and exits with status 1.
+  Of a file that is also written, linked or unlinked during three walks, it checks only the number of names.
+- Of a directory, only damaged names or extended attributes are omitted, unless its own name or inode is damaged, and of a cache tree only a damaged budget or label. The exit status is then 1 too.
+- Exporting is no use of a regular file, so it does not change their order of eviction. It is a use of a symbolic link.
+
+### Import
+
+- A file gets its name, content and attributes in one atomic step, after its checksum has been verified.
+- Files replace those of the same name, and directories are merged, so an interrupted import can be repeated. An equal file needs no space.
+- A directory replaces a file. A file replaces a directory only if that holds nothing but base files; otherwise `import` names it, continues, and exits with status 1.
+- A truncated or damaged stream gives an error and exit status 1. The files before the damage are imported, but not the pins and directory times.
+- Absolute paths, `..`, paths through symbolic links, and archives of other programs are refused. Extract such an archive on a mount with `tar`.
+- If the pool is smaller, trees with a budget [evict](../../docs/guide/eviction.md) during the import, even from their protected share, and cache entries that find no room are dropped.
+  If the other files do not fit, the import fails with ENOSPC.
+- A pinned directory keeps its owner and mode. If it only lacks permissions that the stream has, `import` names it, continues, and exits with status 1. Any other difference ends the import.
+- A directory that `prune` removes meanwhile is created again for its next file.
+- A cache tree cannot be imported onto a directory that is already part of another tree.

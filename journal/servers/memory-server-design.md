@@ -83,3 +83,76 @@ A test of SIGTERM without a server failed about once in 120 runs on a loaded mac
 in its shutdown, as I assumed, but in its startup. It served requests while its main thread still wrote the
 mount's description to the pool, and only afterwards did that thread wait for signals. Every wait of the startup
 had this defect. A thread now watches for a pending signal until the mount is ready.
+
+## Limits, failures and tests of one server
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+### Trust model
+
+Whoever completes the handshake can read and write every byte of the pool.
+
+- The server listens on `127.0.0.1:7468` by default, and refuses any address but loopback without a token.
+- Without a token, the server asks the kernel which user created each client socket. It admits root, the owner
+  of the pool file and its own user, who can all open the pool anyway. Other users need a token, also members
+  of the file's group. A tunnel or proxy counts as the user who runs it, and only a token lets a client verify
+  the server, so use one in both cases.
+- A token has 16 to 4,096 bytes, and should be random. White space around it is ignored. Client and server
+  each prove that they have it, and it never crosses the network.
+- Traffic after the handshake is neither encrypted nor authenticated. On a network where others can read or
+  alter packets, use a tunnel such as WireGuard.
+
+| Peer | What it can hold |
+|---|---|
+| Unauthenticated | A 4 KiB buffer for 10 s. A server keeps at most 2,048 such connections, and closes the oldest |
+| Authenticated and idle | At most 256 KiB of buffers |
+| Slow, or stalled inside a request | One request and its response: 4 MiB of data, and their operations. No thread waits for it |
+| Vanished, or not reading | Its connection is closed after 60 s |
+| Sending a malformed frame | Nothing: the connection is closed, and no operation of that frame is executed |
+
+### Failures
+
+| Event | What happens |
+|---|---|
+| The server stops or restarts | Calls wait, and continue when it is back. After 15 s they [fail with EIO](../../docs/operations/memory-server.md#outages) until then |
+| The server is paused | The same. A second server refuses to start until the first has exited, since the first could resume a write |
+| A host is cut off | The same for its calls, and the other hosts are not affected. It replaces a connection after 5 s without progress. Beyond the lease it is expired, as on a fabric |
+| A host dies | Its next mount on that machine, or `poolfs fence`, has the server close its connections, and then recovers its space |
+| The server returns with another token, or without a common protocol version | Hosts log the cause, and treat it as stopped |
+| The server returns with another pool, or with an [older copy](../../docs/operations/memory-server.md#lost-changes) | Running mounts log the cause, fail every call with EIO, and write nothing to it. Mount them again |
+| The file was in use when it was copied, or was mapped by a mount when its machine lost power | The server exits with the cause. Hosts wait, as for any stopped server, until the right file is back or this one is [accepted](../../docs/operations/maintenance.md#copies-and-power-loss) |
+| The file is a sparse copy | The server allocates it at the start, and exits if the space is lacking |
+| Connections succeed, but a request keeps failing, as with a wrong MTU | That call fails with EIO after `--reconnect-timeout` |
+| The file is overwritten or truncated while it is served | The server logs that, and refuses every client until it is restarted. Running mounts fail with EIO |
+| The server is unreachable when a command starts | The command fails with the cause |
+| The server stops during `status`, `fsck`, `fence` or `check-fabric` | The command reconnects for 10 s, and then fails with the cause |
+
+A host resends a batch only if a replica has refused it during the [repair of a page](../../docs/operations/replication.md#damaged-pages). After a broken connection it reconnects, which makes the server close the previous connection for good,
+and then reads from the pool whether its transaction took effect (rules R10 and R11 of the
+[design](../../docs/internals/design.md)).
+
+### Lost changes
+
+The server counts its batches in the pool, separately for each of its runs, and each result carries the count. A
+host that reconnects names the last run and count that it has seen. If the pool has less, the host stops for good:
+its open files, cached metadata and inode numbers could refer to other files there. Reads count too, so this covers the
+commits of other hosts. A host whose every batch is in the pool continues, as after a move of a cleanly stopped
+pool to another machine.
+
+The pool keeps the latest 124 runs that admitted a client. A host that is cut off for more of them must be mounted again.
+
+### Tests
+
+`./dev test -L remote` runs these, and the library and mount suites run over TCP as well.
+
+| File in `tests/remote/` | What it checks |
+|---|---|
+| `connection/broken_commit_test.cc` | A proxy breaks each commit at and inside every operation, loses replies, and delivers bytes late: after a reconnection, a timeout, a killed host and a restarted server |
+| `connection/broken_dependent_read_test.cc` | The same for a batch of dependent reads, while its file is replaced |
+| `connection/outage_test.cc`, and `tests/fuse/session/outage_test.cc` | Every kind of call times out, can be killed, and leaves no lock or open file |
+| `server/server_test.cc`, `server/authentication_test.cc`, `server/local_user_test.cc` | Malformed frames, wrong tokens and users, and slow or stalled peers |
+| `connection/reconnection_test.cc`, `mount_test.cc` | Revocation, silent partitions, interruption, and waiting through a restart |
+| `coalescing_test.cc` | Batches that share a request fail, reconnect and are revoked as if each had a connection |
+| `bulk_transfer_test.cc`, `read_ahead_test.cc` | Order, revocation and slow readers in large transfers, and the requests and bytes of read-ahead |
+| `round_trip_test.cc` | The round trips above |
+| `server/seeded_fuzz_test.cc` | 100,000 mutated frames. `tests/remote/fuzz/run` runs the same target under libFuzzer for 10 minutes |

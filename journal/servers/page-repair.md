@@ -81,3 +81,23 @@ The mutex still covers the hashing of the bytes that a batch writes. Whole pages
 ## Tests
 
 `tests/replication_simulation/page_repair_test.cc`, `tests/replication/page_repair_test.cc`, `tests/replication/replica_driver_test.cc`, `ReplicaFileTest`, and the defect patches `replication20-*` and `replication21-*`.
+
+## Every case of damage
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+A server keeps a checksum of each 4 KiB page in the *sums file* `.NAME.sums` beside the replica's file `NAME`. It takes 0.2% of that file's size, and up to 140 kB more. Together with the empty file `.NAME.start`, it also shows whether the replica was restored.
+A server verifies every page at its start and once an hour, or [less often](../../docs/operations/durability.md#starts-and-catch-ups) if it is durable. A primary also verifies each page that a batch uses, except the records and file data that hosts [verify themselves](../../docs/operations/maintenance.md#checksums-and-repair).
+
+| Damage | What happens |
+|---|---|
+| A page is damaged in one running replica | That replica fetches the page from its partner. Calls that need the page wait for that, and no role changes. Damaged records and file data give EIO until the hourly pass or `poolfs fsck --repair` finds them |
+| A page of the primary is damaged while its partner is stopped | Calls that need the page give EIO. The catch-up repairs it, unless the page was changed after the partner stopped |
+| A page of records or file data has no intact copy | Writes to a part of it give EIO. `poolfs fsck --repair` accepts the page, and removes the damaged files |
+| Any other page has no intact copy | Calls that need the page give EIO, and `export` fails. [Return to one copy](../../docs/operations/replication.md#operation), which accepts the page as it is, and then export the pool |
+| A file is damaged at its server's start | It catches up. If it is the only current file, the member waits for `poolfs promote URL --force`, and then repairs its pages from the other file |
+| That only current file also lacks a valid sums file | `promote` refuses, since nothing locates the damage. Put the sums file back, or accept the damage with `poolfs fsck --accept --force FILE`, or remove the file to discard its changes |
+| Only a sums file is damaged, truncated or removed | A running server is not affected, and the next start rebuilds the file. A replica counts as restored if it has lost its sums file or `.NAME.start`, or if the header of its sums file is damaged at a start |
+| A file was restored from a backup, or copied to another directory | It catches up if its partner is serving. Otherwise the member waits for `poolfs promote URL --force`, since it may lack confirmed changes. Only running mounts notice a rollback of whole block devices |
+
+`poolfs status` and `poolfs_server_replica_damaged_pages` show the damaged pages that are not repaired yet.

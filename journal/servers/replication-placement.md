@@ -5,7 +5,7 @@
 [On separate machines](../speed/replication-on-machines.md), two copies had 10 to 13 times the hit p99 and 39% of the throughput of one, and 8 servers carried only 12,000 of 20,000 operations/s.
 The guess was one cause, the single link of each log. There were three, and which one binds depends on the machines of the day.
 
-All runs use the load of [the docs](../../docs/operations/replication.md#on-separate-machines) over HTTP, and last 3 to 10 s. Times are p50 / p99 in ms. Only figures of one cluster can be compared.
+All runs use the load of [the docs](../speed/replication-on-machines.md#on-separate-machines) over HTTP, and last 3 to 10 s. Times are p50 / p99 in ms. Only figures of one cluster can be compared.
 
 | Cluster | Servers, hosts | Pool | One link, MB/s |
 |---|---|---|---|
@@ -81,4 +81,4 @@ On E the old code also carried the peak, so much of the distance from the first 
 
 On C the hypervisor took up to 6 of a server's 8 cores. Two copies completed the peak from 48 hosts three times, with a hit p99 of 112, 2,349 and 100, against 73, 51 and 78. The closed loop gave
 13,200 and 23,000, against 41,700. In a run of 64 s, the hosts completed only about 13,000 operations/s even before its faults, the pool became 97% full, and the backlog reached 49 s.
-Whether the starved machine or eviction's delay of writes was the larger cause was not isolated. [The docs](../../docs/operations/replication.md#on-separate-machines) have all runs of D.
+Whether the starved machine or eviction's delay of writes was the larger cause was not isolated. [The docs](../speed/replication-on-machines.md#on-separate-machines) have all runs of D.

@@ -83,3 +83,39 @@ still. One of them now ticks meanwhile: 0.6 s mapped, and 2.4 s over TCP.
 A restart of a killed remote mount that takes 5 s was not reproduced: 57 to 113 ms with four loaded hosts on loopback. The restart is a chain of round
 trips, 141 to 152 batches before and 97 to 101 now, and it starts about 100 io_uring threads one after the other on 32 CPUs. Either would
 explain seconds with a congested network or saturated CPUs.
+
+## Errors and waits of each call
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+An outage of any server, whether it is stopped, paused or cut off, first only delays calls. After `--reconnect-timeout`
+(15 s), they fail with EIO, and later calls fail at once, so that a build compiles instead of waiting for its cache. With
+`--reconnect-timeout never` they wait indefinitely, which suits a work tree. The mount logs the start, the timeout and
+the end, and [exports them](../../docs/operations/maintenance.md#metrics). It resumes by itself, with its open files and, within the lease, its locks.
+Its attempts to reconnect are up to 250 ms apart, and calls fail until one of them has succeeded.
+
+| Call that timed out or was killed | Outcome |
+|---|---|
+| A change | It takes effect whole or not at all, and before any later call of that host succeeds. A `write` above 1 MiB is several changes, and the part after a short count may have been written |
+| `close` or an unlock | It takes effect when the server is back. Only an unlock that could not save the stores of a mapping must be repeated |
+| Taking a lock | The lock may be held until it is released or the file is closed |
+| `fallocate` | The range may be partly reserved |
+| A page fault | SIGBUS |
+| Saving the stores of a mapping | The daemon [keeps the stores](../../docs/guide/mount.md#mappings), and saves them when the server is back |
+
+In an outage, `close` waits only if it releases `fcntl` locks of its process or its own file has unsaved stores, so a program that holds a lock file can start others.
+After the last `close`, other hosts find its `flock` or open file description lock free once the host has reconnected.
+
+Some calls through a directory that this host has seen give ENOMEM instead of EIO, since the kernel would detach the mounts below that directory at any other error.
+Creating, opening, renaming and removing a file by a plain path give EIO.
+
+| Gives ENOMEM | Exceptions, which give EIO |
+|---|---|
+| A call on the directory's own name | `stat`, `statfs`, `access`, `chdir`, `chmod`, `chown`, `utimes`, `listxattr`, `rmdir` and a plain `open` for reading. A rename of the directory, unless its target is such a directory too and either has another parent or the call has `RENAME_NOREPLACE` |
+| A path that reaches the directory through a symbolic link, or continues with `..` or only with `.` | |
+| An uncommon call, such as `bind` or `mount` | |
+| Any call of a program that the daemon may not trace, or that is outside its PID namespace | |
+| A call that outlasts the outage, if another host has moved a directory of its path | |
+
+A killed program exits within a second. The kernel has two waits that no signal ends, and that last until the timeout:
+the wait for another program's call that holds the lock of the same directory or file, and the wait for the write-back of a mapping.

@@ -61,3 +61,22 @@ Single runs on a machine whose load average was three times its cores, with two 
 
 Gaps below 100 ms are not noticed, so a server that is 50 ms away keeps its roles. Only the hosts' `server_round_trip_seconds` shows it.
 With `--peer`, a server knows only its own member, so each member can exclude one replica.
+
+## Every condition of an exclusion
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+A server is *slow* while it spends a third of the time in silences above 100 ms, which is a quarter of `--failover-timeout`. `poolfs status` then names it in a warning.
+After about 3 s, its partners *exclude* it: they win their tickets, and continue with one copy. That counts as the pool's one failure, so repair or replace the machine.
+
+| No server is excluded while | Reason |
+|---|---|
+| Its requests queue, although it runs without stalls | Its partner would be overloaded too. `status` calls it overloaded |
+| Another machine is slow, excluded, stopped or catching up | That would be a second failure. With `--peer`, only the member's own servers count |
+| The arbiter is slow too | The fault may be in the partner's network |
+| No host reaches the partner | The partner would serve nobody |
+
+An excluded server catches up after it has answered promptly for 5 s, or at once after a restart. That probation doubles with each further exclusion, up to 10 minutes, and is reset after an hour without one.
+
+A silence above `--failover-timeout` causes a failover, whatever the state of the other machines. The third such failover excludes a server that has been silent for a third of the time since the first. Its probation is always 5 s.
+A smaller delay shows only in the hosts' [round-trip times](../../docs/operations/maintenance.md#metrics).

@@ -112,3 +112,39 @@ sweep delays only the orphans of a host that has died.
 
 [Dependent reads](../servers/dependent-reads.md), [path prefetch](../mount/path-prefetch.md) and [adaptive coalescing](../servers/adaptive-coalescing.md) replaced these
 counts and the option.
+
+## The count of each operation
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+Latency is the number of round trips times the network's round-trip time. These counts hold in a directory
+that the host has used before, without contention, and with one copy. [Replication](../../docs/operations/replication.md#cost) and [partitions](../../docs/operations/partitions.md#space) can add to them. `./dev test -R RoundTrip -V` prints them, as the median and
+mean of 400 operations counted by the server. The mean includes refills of the host's space reservations, which
+a mount does in the background.
+
+| Library operation | Round trips | Mean, if higher |
+|---|---|---|
+| Lookup, `stat`, touch, open; `read_file` of up to 128 KiB | 1 | |
+| Read | 1 for each MiB; none for an immutable file below 1 MiB | |
+| Write of 4 KiB, or of 32 KiB | 1 | 1.03, 1.28 |
+| Create, with O_EXCL or after its lookup | 1 | 1.14 |
+| Rename to a new name | 1 | 1.03 |
+| `publish_entry` of a new name, and of an existing one | 1, 2 | 1.20, 2.15 |
+| Any other rename, or an unlink, after `resolve_paths` for that purpose | 1 | 1.02 |
+| Listing of 10,000 entries | 9 | |
+| Write to a full pool that is refused | 5, or 9 to 13 at first | |
+| Write to a full pool that frees removed files | 18 for a large file, 31 for many small ones | |
+
+| Through a mount, 32 KiB in a [pinned](../../docs/guide/mount.md#pinned-directories) directory | Immutable file | Other file |
+|---|---|---|
+| Miss | 1 | 1 |
+| `stat` | 2 | 2 |
+| Fetch: open, read, touch, close | 3 | 4 |
+| Publish: create, write, close, rename | 6 | 6 |
+| The same, if the daemon [answers its lookups](../../docs/guide/mount.md#what-the-kernel-caches) | 3 | 3 |
+
+Each directory of a path that is not pinned adds one, and a publish has three paths. With `--allow-other`, so does the kernel's permission check
+of a file or of such a directory. A pinned directory's check takes none if the daemon can read the caller's `/proc/TID/stack`, as root can.
+
+An idle host exchanges 31 kB/s with the server, in a pool formatted for 256 hosts.
+[Farm performance](../../docs/reference/farm-performance.md) has the figures of version 1.2 for 48 machines.

@@ -151,3 +151,62 @@ Each kind of run was made once, and not three times.
 - Once the load stopped after an overload, the pool was only 75% full.
 - `ExistingPoolGainsACopyAndSurvivesTheLossOfItsFile` failed once with EIO in a parallel run, before clusters had their own loopback addresses. 180 later runs passed, so the cause is unproven.
   One path to that EIO existed: a new replica listens a second time after it has created its file, and exits if its port was taken in between. `cluster up` then reported success with one copy. It now fails with that server's log.
+
+## The published cost of version 1.2
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+### Cost
+
+A batch that only reads takes one round trip, as with one copy, and one that can write takes one and a half. Each written byte
+crosses the network twice. A host has a second connection, to the backup, for each [request in flight](../servers/bounded-connections.md#the-limits-of-connections-and-transfers).
+
+A primary is *busy* above its share of `--busy-rate`, which is 6,000 requests a second for a machine, if at least four requests arrive during each round trip of its log.
+Hosts then send nothing to the backup, and those requests share one round trip of the log. The servers handle less than half the packets, and each batch takes about two and a half round trips.
+
+These are ratios to one copy, in three runs on one busy machine, with 20 ms between any two processes
+(`sudo bench/replication_cost.py build/release/poolfs --round-trip-ms 20 --seconds 20`, with and without `--http`):
+
+| | Hit p50 | Hit p99 | Publish p50 | Publish p99 |
+|---|---|---|---|---|
+| HTTP | 1.09 to 1.30 | 1.02 to 1.15 | 1.44 to 1.48 | 1.35 to 1.53 |
+| Mount | 1.30 to 1.47 | 1.24 to 2.70 | 1.26 to 1.47 | 1.23 to 1.74 |
+
+A catch-up sends at most `--copy-window` (1 MiB) per round trip, divided among the members of a machine, which bounds the delay that it adds to other traffic.
+Writes wait while its target is 32 MiB behind. After five to ten failover timeouts of that, the catch-up starts again.
+
+### On separate machines
+
+12 servers with 4 cores and 24 hosts with 2 ran on virtual machines, with round trips of about 2 ms and 104 to 324 MB/s between two servers.
+Eviction kept a 32 GiB pool 88% full. [`poolfs bench`](../../docs/reference/performance.md#http-and-several-machines) offered 20,000 operations/s with `--sizes medium --external-eviction`, and verified every byte.
+No run had an error or a wrong answer. Latencies count from an operation's scheduled start.
+
+| Cost, in three runs that alternate with a pool of one copy | Target | Measured |
+|---|---|---|
+| HTTP hit p99, for 10 s at the peak | 1.2x | 0.6, 1.5, 1.1 (48 to 75 ms). The p50 is 1.5 to 1.8x |
+| HTTP publish p99 | 1.5x | 0.9, 1.7, 1.6 (88 to 125 ms). The p50 is 1.8 to 2.1x |
+| Mount hit p99, for 6 s at 8,000 operations/s | 1.2x | 1.6, 40, 4.3. The p50 is 1.9 to 2.7x |
+| Mount publish p99 | 1.5x | 1.8, 18, 2.7. The p50 is 2.2 to 3.5x |
+| HTTP throughput, for 4 s in a closed loop | 60% | 50%, 56%, 50% (22,900 to 30,300/s) |
+
+These figures are from a striped pool of version 1.2. Its *metadata machines* held only the metadata, in member 0, and its *data machines* the file data.
+In each failure below, a server was cut off, lost its files, and started again 8 s later. A fifth of the load went through mounts.
+
+| Failure | Target | A data machine | The first metadata machine |
+|---|---|---|---|
+| Longest HTTP operation that began within 3 s | 1 s | 1.6, 7.7†, 1.7 | 1.2, 1.9†, 0.9 |
+| The same through a mount | 1 s | 1.4, 2.3†, 1.5 | 1.0, 1.3†, 2.0† |
+| HTTP publish p99 of the median second of the catch-up, to that without a fault | 1.5x | 0.8, 66†, 43† | 0.9, 0.8, 0.8 |
+| The same for hits | 1.5x | 0.7, 105†, 68† | 0.8, 0.8, 0.8 |
+| Seconds until two copies of the machine's 6.3 or 2.9 GB exist | | 30, 43, 33 | 13, 15, 18 |
+| That, to one plain TCP copy of as many bytes | 3x | 0.8 to 1.1 | 1.1 to 1.5 |
+
+† The hosts had a backlog, of up to 13 s. The servers decide after 0.4 to 0.5 s and hosts continue 0.1 s later, but the operations that have queued up need spare capacity.
+These machines had little, and the hypervisor at times took 60% of a server's CPU time. In the two slow catch-ups, a further server was silent for over 400 ms, and lost its roles too.
+Every operation waits for the slowest machine, so size the servers for twice the peak.
+
+Ten minutes without a fault had no failover, which is the target. That single run had 8 servers at 12,000 operations/s, the same load for each data machine.
+
+An earlier campaign destroyed and replaced every server, and paused, cut off and powered off others, while the [fault test's clients](../../docs/guarantees.md#separate-machines) recorded their calls.
+No fault caused an error or a wrong answer, in 21 million operations and 770,000 recorded calls, and `fsck` passed.
+The journal has [that campaign](replication-on-machines.md) and [every run since](../servers/replication-placement.md).

@@ -2,7 +2,7 @@
 // `serve --machines` keeps a copy. See journal/servers/machine-table.md.
 //
 // The table only says where replicas belong. Which files are current follows from the rules of
-// docs/operations/replication.md, so an outdated table can delay a move, but cannot lose a change.
+// docs/internals/replication.md, so an outdated table can delay a move, but cannot lose a change.
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // The messages that a host exchanges with the replicas of a member. See
-// docs/operations/replication.md.
+// docs/internals/replication.md.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// Frames of the memory server's protocol, which docs/operations/memory-server.md specifies.
+// Frames of the memory server's protocol, which docs/internals/replication.md specifies.
 //
 // The peers strictly alternate: nobody sends a frame before the previous one has been answered.
 #pragma once

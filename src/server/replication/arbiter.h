@@ -1,5 +1,5 @@
 // Decides which of two replicas may serve alone. It needs no storage, because it refuses the
-// tickets of its earlier runs (rules 4 and 6 of docs/operations/replication.md).
+// tickets of its earlier runs (rules 4 and 6 of docs/internals/replication.md).
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// Decides whether a primary is *busy* (rule 23 of docs/operations/replication.md). Either decision
+// Decides whether a primary is *busy* (rule 23 of docs/internals/replication.md). Either decision
 // is safe. See journal/servers/busy-primary.md.
 #pragma once
 

@@ -1,7 +1,7 @@
 // The primary's end of one log: its records, their acknowledgements, and the copy of a join.
 //
 // Hashes and chunks are read between batches, and travel in the same stream as the effects. So each
-// describes the memory at its own position in the log (rule 10 of docs/operations/replication.md).
+// describes the memory at its own position in the log (rule 10 of docs/internals/replication.md).
 #pragma once
 
 #include <deque>

@@ -1,4 +1,4 @@
-// One end of the page repair over one log (rule 20 of docs/operations/replication.md). It requests
+// One end of the page repair over one log (rule 20 of docs/internals/replication.md). It requests
 // each marked page once, in the order of the marks. The other end replies in the order of the
 // requests.
 #pragma once

@@ -1,5 +1,5 @@
 // The steps of a Replica that verify and repair pages (rules 20 and 21 of
-// docs/operations/replication.md).
+// docs/internals/replication.md).
 #include "common/bits.h"
 #include "pool/durable/page_loader.h"
 #include "pool/mapped/batch_executor.h"

@@ -1,4 +1,4 @@
-// Finds a partner that answers, but slowly (rule 22 of docs/operations/replication.md). The
+// Finds a partner that answers, but slowly (rule 22 of docs/internals/replication.md). The
 // evidence is the gaps between the replies to the status requests. It counts ticks, and a stalled
 // process has none, so a replica that is slow itself blames nobody. See
 // journal/servers/slow-server-exclusion.md.

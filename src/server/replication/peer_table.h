@@ -1,5 +1,5 @@
 // The other replicas of a member: the configured one, and those that have sent requests. That is
-// how a replacement with a new address becomes known (rule 19 of docs/operations/replication.md).
+// how a replacement with a new address becomes known (rule 19 of docs/internals/replication.md).
 #pragma once
 
 #include "server/replication/replica_environment.h"

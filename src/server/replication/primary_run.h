@@ -1,5 +1,5 @@
 // One uninterrupted period in the primary's role: logs the effects of batches, and decides when
-// their replies may leave (rules 1 to 3 and 16 of docs/operations/replication.md).
+// their replies may leave (rules 1 to 3 and 16 of docs/internals/replication.md).
 //
 // Invariants, for which the caller serializes all calls on a Replica and its PrimaryRun:
 // 1. A batch that can write is executed and passed to finish_batch() in one such step. Each prefix

@@ -1,5 +1,5 @@
 // One replica of a member: its roles, as a state machine of messages and ticks.
-// docs/operations/replication.md has the rules. The caller serializes all calls.
+// docs/internals/replication.md has the rules. The caller serializes all calls.
 //
 //   kUnassigned --log--> kJoining --ticket--> kBackup --log closed--> kCandidate --won--> kPrimary
 //

@@ -15,7 +15,7 @@ struct ReplicaFile {
       0;  // Of a damaged file that `fsck --accept` can make usable, and otherwise 0.
   // The bytes that describe this file and not the member, in ascending order. They include the
   // ReplicaRecord, and are neither hashed nor copied (rules 12 and 13 of
-  // docs/operations/replication.md).
+  // docs/internals/replication.md).
   std::vector<Region> local_regions{};
   // The word of the ContentChecksum, which is local too. It covers the shared bytes of the region.
   PoolOffset checksum_address{};

@@ -1,5 +1,5 @@
 // The byte ranges of a primary's logged writes, until every log has acknowledged them. A read that
-// overlaps none need not wait for the log (rule 16 of docs/operations/replication.md).
+// overlaps none need not wait for the log (rule 16 of docs/internals/replication.md).
 #pragma once
 
 #include <deque>

@@ -47,7 +47,7 @@ class ControlSession {
   ServerProcess& process_;
   ReplicaDriver* const replica_;
   const std::unique_ptr<DiskGate> disk_gate_;  // Null unless the server is durable.
-  // Each waits until its log position is durable (rule 25 of docs/operations/replication.md).
+  // Each waits until its log position is durable (rule 25 of docs/internals/replication.md).
   std::deque<std::pair<uint64_t, ByteBuffer>> held_output_;
   size_t deferred_size_ = 0;  // Of the received records that wait for the disk.
   std::atomic<uint64_t> due_answer_position_ = 0;

@@ -1,4 +1,4 @@
-// Lets at most one slow machine of a pool be excluded (rule 22 of docs/operations/replication.md).
+// Lets at most one slow machine of a pool be excluded (rule 22 of docs/internals/replication.md).
 #pragma once
 
 #include "tools/replicas/replication_report.h"

@@ -27,7 +27,7 @@ struct MemberReport {
 
 struct ReportOptions {
   // Unlike a host's request, a server's prevents no handover (rule 17 of
-  // docs/operations/replication.md).
+  // docs/internals/replication.md).
   bool is_from_server = false;
   std::chrono::seconds timeout{1};  // For each server that does not answer.
 };

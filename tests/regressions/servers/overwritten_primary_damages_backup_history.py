@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P6, rule 15 of docs/operations/replication.md: one overwritten replica file stops no mount.
+"""P6, rule 15 of docs/internals/replication.md: one overwritten replica file stops no mount.
 
 A host writes 1 MiB files to a ring of three machines. The first page of one primary's file is
 overwritten with its earlier content, which is how every in-place restore begins. That is repeated

@@ -1,5 +1,5 @@
 // Finds the primary and the backup of a replicated member (rules 11 and 19 of
-// docs/operations/replication.md).
+// docs/internals/replication.md).
 //
 // A task for each known address polls its status: slowly, in order to learn of new addresses, and
 // fast while calls make no progress or there is no backup. A wrong choice costs only time, because
