@@ -123,3 +123,28 @@ That is 80 operations, which only fewer words can lower. Half of the freeing mov
 | Marks and removals use the sample's slots instead of lookups | 16 operations, for one more round trip in each group |
 | Keeping all candidates of a sample | Up to 25 operations, but with many hosts most would be gone before their turn |
 | Evicting into the reservations of the publishing workers | Up to 25 operations, and their refills. Requests would wait for those workers |
+
+## Limits in version 1.3, and the cost in version 1.1
+
+- **A file above 1 MiB can take at most half of its tree's budget**, or of the size that a nearly full pool leaves the tree. Beyond that, a write, or a link or
+  rename into the tree fails with EFBIG, and a `PUT` with 413. That includes an open file without a name. On a full pool, all such files of a tree, such as concurrent uploads, together get
+  half of its space. So oversized files cannot empty a cache.
+- A budget is no quota. While hosts write, a tree exceeds it by what they have not evicted yet. The *tolerated excess* is a quarter of the tree's limit, at least 32 MiB and at most 4% of the pool.
+  Above that, a host that has written more than its share of the excess delays its own writes in proportion, by up to 0.5 s each.
+- `status` omits what the hosts are evicting at that moment, and their latest writes. The former is about a sixteenth of the tree at most, or 64 entries for each host.
+- In a tree of more than a few hundred entries, the order is approximate: a host evicts the oldest sixth of a random sample.
+- A host that dies has not reported its last seconds of writes. So one host counts the files again once that host has expired or is recovered. A recount also follows
+  every four turnovers of the tree, `cache create`, and a change of a file with hard links in several trees. A count beside writers is an estimate, so it is repeated once they have stopped for a few seconds. Automatic recounts of a tree are 100 s apart for each million files.
+- Empty directories stay. If a layout has a directory for each entry, or entries should expire by age, run [`prune`](../../docs/guide/prune.md) as well.
+- A read-only mount does not evict. Nor does a tree whose record is damaged, which `status` names, until `fsck --repair` corrects the record or `cache create --max-size` replaces it.
+
+A file with hard links counts once in each tree that has one.
+
+Each host evicts what it writes, in the background, and helps with the excess of other hosts. An idle host sends nothing, and a paused or dead one delays no other.
+A publish takes no further round trip.
+
+| version 1.1, which took one commit less for each group, on one shared 32-core virtual machine | `poolfs_library_bench` | result |
+|---|---|---|
+| 48 hosts at a 3 ms round trip, 6,600 publishes/s | `eviction --files 600000 --hosts 48 --seconds 60` | 0.54 batches for each eviction. The tree is at 100.5% of its budget, and has 96% of what exact LRU keeps |
+| Setting the budget of 1 and 10 million files, mapped | `eviction-scale --files N` | 1.0 s and 8.9 s |
+| Evicting 8% of them | the same | 1.1 s and 9.3 s |

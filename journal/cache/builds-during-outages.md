@@ -35,3 +35,26 @@ difference of 5 s is noise.
   the tool decides whether that is fatal.
 
 sccache's server stays read-only if it started during an outage. Only a false confirmation of its test upload would avoid that.
+
+## What the tests of the tools cover in version 1.3
+
+Each script in `tests/tools` runs its tool on three mounts at once, and compares the output with that
+of a local run. For a cache, two hosts race to fill it, and the third must then have only hits.
+Each runs inside a cache tree, with random eviction during its builds (for `GOCACHE`, between them). Those of `./dev test` mostly run outside one too.
+
+| Tool | Checked | Command |
+|---|---|---|
+| ccache 4.7 | Shared directory, and `file:` and `http:` remote storage | `./dev test -L tools` |
+| Go 1.19 | `GOCACHE`, with the standard library compiled into it, and the module cache | same |
+| make, Ninja, GCC 12 | A build, then no-op and incremental builds on another host | same |
+| GNU ld, gold, lld, mold | Linking, relinking, and running the output on another host | same |
+| git 2.39 | Clone, concurrent pushes to one branch, `gc`, `fsck` | same |
+| tar, `cp -a`, rsync | Modes, owners, times, holes, links, FIFOs, names that are not UTF-8 | same |
+| CMake 3.25, `cp`, `strip`, `ln -f` | Writing to files that have been renamed | same |
+| Bazel 7 and 9 | `--repository_cache`, with `--disk_cache` or `--remote_cache` | `sudo tests/tools/run-conda`, which installs from conda-forge |
+| Gradle 9, sccache 0.11 | The HTTP build cache and the user home; WebDAV storage | same |
+| Go 1.26 | `poolfs go-cache` | same |
+| ccache 4.14, Bazel 7 and 9, Gradle 9, sccache 0.11, Go 1.26 | Each recipe with a token, while the server is killed or paused, before and during a build | same |
+| cargo, npm, uv | Their caches, with Git dependencies for cargo and uv; incremental builds; `npm cache verify` | same |
+| ccache, CMake, git, Go, Ninja | As above, in current versions | same |
+| CMake, GCC 12, mold | poolfs builds itself and passes its library tests, with the pool as root directory | `sudo tests/tools/run-extended` |

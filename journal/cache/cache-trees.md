@@ -53,3 +53,8 @@ comes later, or a root is moved: refusing either would need an atomic view of a 
   writable. A program that wrote a file, renamed it and then mapped it got SIGBUS. `EarlierWriterTest` found it.
 - **"Every tool that renames a file is done with it."** `git gc` renames each reflog into place, and the next fetch appends to it: EPERM. The
   tool test in a cache tree therefore turns reflog expiry off. Its other scripts pass unchanged.
+
+## Stores into a file that has become immutable
+
+The kernel cannot refuse a store. Until its write-back has failed, other descriptors that this host opened before the rename
+can see it or get EIO. Whoever opens the file's name afterwards never does.

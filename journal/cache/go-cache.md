@@ -46,3 +46,22 @@ median of five builds in random order. `go-cache-variants.patch` has the variant
 
 A first build on a mapped pool takes 1.33 times tmpfs's time, not 1.2. It copies 160 MB, of which Go reads little. On the loaded machine that
 cost about 1 s of CPU time beside Go's own 1.3 s, and the ratios were 1.5 to 1.7 for a first build and 1.2 to 1.4 for a repeated one.
+
+## Local copies in version 1.3
+
+Go reads its outputs as files, so [`poolfs go-cache`](../../docs/reference/commands.md#poolfs-go-cache) copies them to `~/.cache/poolfs-go-cache`, where neither
+eviction nor an outage affects them. Each command ends by trimming that directory to `--max-local-size` (2 GiB), apart from the files
+of running commands. Go reaches them through a symbolic link in `GOCACHE`, which must be writable. Keep both directories outside the pool, or an outage fails the build.
+A user who does not own `poolfs-go-cache` gets `poolfs-go-cache-UID`. If `~/.cache` is not writable, the copies are in `GOCACHE`.
+
+Each output is checked against its SHA-256 before it is used or uploaded. Each command asks the pool for its entries, so one that was evicted or
+[pruned](../../docs/guide/prune.md#removing-poisoned-entries) is built again on every host. A local entry counts by itself only in an outage, or if the listener has refused its upload. A refused lookup, as with overload or a revoked token, is a miss.
+
+The commit of this measurement was not recorded:
+
+| A warm `go build std` on 32 idle cores and a mapped pool | Time, relative to `GOCACHE` on tmpfs |
+|---|---|
+| With local copies, on tmpfs | 1.4 |
+| Without: 160 MB are downloaded | 1.6 |
+
+`bench/go-build.sh build/release/poolfs POOL` makes this comparison.

@@ -167,3 +167,18 @@ The flag of such an entry is covered by the stream's checksum, so an older versi
 
 A fresh host pays about a second once, so a shorter build has a higher ratio: one file alone had 2.1, on a loaded machine.
 256 mounts of a pool with four partitions then read a new image of 32 MiB at once. The servers sent 2,496, 2,493, 2,489 and 2,496 MiB.
+
+## Details and figures from the development of version 1.3
+
+`add` refuses a truncated stream, one with a wrong checksum of its compression, and one that starts with a global pax header for owners or times. It also refuses an entry with an absolute path, with `..` or with a path through a symbolic link, and names that entry.
+
+An image cannot be changed, renamed or evicted, and no budget counts it. Two images share no data.
+Hosts [evict](../../docs/guide/eviction.md) cache entries to make room for a new one, until their trees have half of the pool. While the pool is over 92% full and eviction makes progress, `add` pauses.
+A pool can have 1,024 images. A mount needs one free record, and sometimes one free block, when it first uses an image, and otherwise gets ENOSPC.
+
+`remove` first marks the image as *retiring*, which changes no result. Each mount that has used the image notices that within 2 s. From then on, it releases the image once it has had no open file or directory there for `--idle`.
+The name and the space go once every mount has done so. After its release, a mount starts another idle period only at an open, so `ls -l` of the parent does not prolong the removal.
+Before Linux 6.18, each attempt to release an image also drops the kernel's cache of all other images and seals.
+
+At a round trip of 1 ms, six C++ files compile in 1.23 times the time from local disk on a fresh host, and in 1.07 times afterwards. The readers of a large image use all servers evenly.
+`python3 -m comparison.images`, run as root in `bench/`, measures both; these figures are from a 32-core AMD EPYC machine.

@@ -110,3 +110,83 @@ one level of all chains at a time, would have stayed quadratic.
 
 The second row comes mostly from reading the states of up to 512 files while the directory is open for its listing,
 which halves the OPENDIR requests. Dependent reads landed between the two measurements, and have a share in it.
+
+## Exact rules in version 1.3
+
+A directory that is moved during a scan causes another scan, and exit status 1 after eight. A user's run notices that only for the user's own directories.
+
+`--min-free` concerns the whole pool, and evicts only files that hold some of a scarce resource. If
+only data blocks are scarce, an empty file stays, and so does one with a hard link outside the
+directory. If other files fill the pool, `prune` evicts all that helps, and then reports that the
+target is not met.
+
+- The host is the one whose daemon created the file, also for a `PUT` from another machine. The user of a `PUT` is the one that it [acts as](../../docs/guide/http.md).
+- An entry that was stored with a token of the pool has that token in place of a user, and `origin` prints `token:NAME`. Revoke a leaked token before you remove its entries.
+- A file stores a 32-bit hash of the host's name. Once other hosts have taken its host records, `origin` prints that hash, as in `id:0123abcd`. `--created-on` accepts both forms.
+- Files of the base image and of version 1.0 have no origin, and never match. `origin` prints dashes for them.
+- Entries that are moved meanwhile cause further scans, and exit status 1 if those do not catch up.
+- For the root of a cache tree, exit status 0 means that no matching entry from before the command remains, whoever runs it. A matching file that a mount hides gives exit status 1.
+- For any other directory, the status is also 1 if a matching file elsewhere is renamed or linked during each scan, or if directories keep moving while such a file exists. A user's run can then miss an entry that keeps moving, if it or its directory is another user's. The same holds for a file with links in two trees.
+- To verify this, the daemon tells any user the inode numbers of the matching files in a tree, also of those in private directories, but no name.
+- From Linux 6.6 on, `stat` shows the time as the file's birth time.
+
+A file from format 1 has none until its first use. The later of its access and modification times
+stands in, but never later than its change time. A time in the future counts as the oldest.
+
+Besides files that are open or in use, `prune` leaves:
+
+- every file that is not an entry, such as a part of an extracted archive or a tool's configuration. It reports their number,
+  their size and the largest;
+- FIFOs, sockets and device nodes;
+- files that came from the base image, whose removal frees no image space and costs a whiteout.
+  They do not count towards `--max-size`, even if they were modified;
+- whatever a symbolic link points to, and anything mounted below the directory;
+- a file that is open on any host, or that was used, replaced or moved since `prune` looked at it. The
+  comparison is part of the transaction that removes the name.
+
+A directory that `PUT` has filled is removed with its last entry. Otherwise only independent directories are removed:
+
+| an empty one is removed | if |
+|---|---|
+| at once | `prune` evicted its last file, and it has not changed since that file's last use |
+| after an hour without change, or after `--max-age` if that is shorter | always |
+| after a second without change, before any file | 32 or more are empty, and a resource other than the data blocks is scarce |
+
+A publisher that is just about to create a file in it gets ENOENT, which for a cache is one lost
+store. `--dry-run` leaves directories out. These always stay:
+
+- the pruned directory, the topmost directory of a cache tree or of a declaration, pinned directories, and those from the base image;
+- fan-out directories: those named by one or two hexadecimal digits, where most of their sibling
+  directories are too, and `ac`, `cas`, `lock` and `tmp`;
+- a directory that is writable for users who could not create it again in its parent, and a private one that `PUT` would create again with a wider mode.
+
+Any number of hosts may prune one directory at once, and together they remove what one would. They
+share no state, so a pruner may be killed or paused at any point. Run `--watch` on two hosts to
+survive the failure of one.
+
+Every `--interval` (1 s), `--min-free` is checked with one request, and met from the files of the
+latest scan. The next scan runs in the background once half of those are gone. `--max-size` and
+`--max-age` need a new scan for each check, and those scans take at most a tenth of the time.
+
+Choose a `--min-free` that the hosts cannot write within a few intervals, nor during the first scan
+if the pool is already full when `prune` starts.
+
+A watching pruner logs at most one summary and one warning a minute. It outlasts an outage of the memory server, and exits if the mount goes away or the pool is replaced;
+[installation.md](../../docs/guide/installation.md) has a systemd unit that restarts it.
+
+A run prints a summary, and shows progress on stderr. `--dry-run` and `--verbose` first print one
+path per line, with control characters as `\xNN`. For `--min-free`, a dry run estimates what each
+file frees, where a real run measures.
+
+A scan makes one request per file and keeps 88 bytes plus the name of each in memory; `--watch`
+holds up to two scans. If an entry or a directory has vanished meanwhile, another scan checks whether it was only renamed. If any directory of the pool was moved meanwhile, a scan of the pool's table checks whether one was missed. With `--created-*`, the directory is scanned at least twice, and so is the pool's table, with one pool operation for each directory and matching file of the pool. Each scan then makes one more request per directory. A removal is one request, which also reads the open files of all hosts. Both run on `--jobs` threads (8); raise it when the
+pool is behind a memory server, where each request waits for the network.
+[Limits](../../docs/reference/limits.md#time-at-scale) has measured times.
+A directory is opened relative to its parent, so its depth adds almost no cost and has no limit.
+
+The commit of this run was not recorded:
+
+`bench/prune-turnover.sh` runs `poolfs bench` at 20,000 operations per second, with objects of 104 kB on
+average, on four mounts of a 3 GiB pool. Two of them run `--min-free 10% --watch --interval 100ms`. In
+90 s the pool turns over 12.8 times and ends 90% full, with no ENOSPC (32-core AMD EPYC virtual
+machine).

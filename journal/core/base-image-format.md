@@ -79,3 +79,17 @@ took 2.4 s, most of it allocating the pool. `fsck` of the two images took 0.10 a
 
 The root was first pinned in every pool, so that the kernel could cache it. That was wrong: nobody could
 have given the root of a new pool to the build user. It is now pinned only as the ancestor of a seal.
+
+## Costs in version 1.3
+
+Up to 8 threads scan and copy. `mkfs` needs about 250 bytes of memory per name, and the image takes
+74 bytes per file plus its name and its content.
+
+A source path can have 4,095 bytes. With `--allow-other`, each unsealed directory of a path added about 12 µs on a mapped pool, and 40 µs with a memory server; the commit of that measurement was not recorded.
+
+Such a host caches the image in 64 KiB chunks, 256 MiB by default
+(`FileSystemOptions::image_cache_size`). Metadata has up to half of the cache to itself, so a large
+file evicts no directory. The files of a directory are adjacent, so one round trip fetches several.
+Sequential reads fetch up to 448 KiB ahead.
+
+"Such a host" is one that uses a memory server.

@@ -40,3 +40,16 @@ The tests call `mount_setattr` themselves. No container runtime was run: crun 1.
 
 The first version treated the user who is mapped to 0 as the pool's superuser, on the wrong guess that the kernel's checks confine it to the map.
 They do not for `fchmod` after another host's `chown`, nor for an ioctl. `Caller::is_id_mapped` now sends that user through the capability checks, which translate the file's IDs.
+
+## How the caller is found in version 1.3
+
+`--allow-idmap` costs every user of the mount [25 to 35% of the throughput](id-mapped-mounts.md) of a mapped pool. The kernel then omits the caller from most
+requests, so the daemon finds it from the mounts in the caller's mount namespace, and each transaction still checks the permissions.
+
+| Mounts of this daemon in that namespace that map the caller's user | The transaction grants the permissions of |
+|---|---|
+| All are plain, or all have one map | That user |
+| They differ, or there is none | All users. The daemon logs the first case of differing maps |
+
+So a container must not also see a plain mount of the same daemon, which maps every user. Through a descriptor from another namespace, the kernel
+checks the user of that mount, and the transaction the user in this table.

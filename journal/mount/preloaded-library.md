@@ -73,3 +73,34 @@ processes, and the library adds about 600 system calls to their 2,300.
 
 pjdfstest passes all 8,798 cases under `poolfs run` with `POOLFS_RUN_THRESHOLD=0`, with about 5,500 served calls. fsx passes, and with
 `-N 30000 -L -R -W -E -F -H -z -Y -C -I -J -B -0 -T -a -u -K` its 25,718 transfers are served. Both ran on a mapped pool and on a memory server.
+
+## Limits in version 1.3
+
+The path must begin with the mount point, or be relative to an unsealed directory on the mount. A symbolic link that leads into the mount does not count,
+and one that leads above its own directory is left to the mount.
+
+A process sends its first 12 calls on paths to the mount, since connecting costs about as much. The variable `POOLFS_RUN_THRESHOLD` sets that number.
+A mount that is newer than `poolfs run` is noticed within 256 calls and a second.
+
+These use only the mount.
+
+`poolfs run` prints a warning if it is started under one of the first three rows. It does not see a sandbox that the program enters later.
+
+| | Case |
+|---|---|
+| Sandboxes | seccomp (so most containers), `no_new_privs`, a user namespace, an AppArmor or SELinux domain, a tracer |
+| Credentials | Different real and effective IDs, root without its file capabilities, or another user with any |
+| libc | Another version of glibc than the library was built for |
+| Programs | Static, Go, setuid, sanitized or under Valgrind |
+| A process, until it executes another program | After it has created a thread; a system call that bypasses libc, as in liburing and rustix; `dlsym` of a file function, as in fakeroot; `unshare`, `setns`, `setfsuid`, `capset`, POSIX AIO, `timer_create`, `swapcontext` or a handler for SIGSYS |
+| A process, meanwhile | While it blocks SIGSYS |
+| A process that cannot connect | In another network namespace than the daemon's, or in a Landlock domain that does not let it read the whole mount |
+| Mounts | A bind mount of a subdirectory, and one with another mount below it, or with `noatime`, `nosymfollow` or an ID mapping |
+
+One user can have 1,024 connected processes on a mount, with 256 calls in progress. Further calls wait, and further processes
+use the mount. A connection is like a descriptor: a process that bypasses the library can still look up paths after it has changed its user or entered a sandbox.
+
+| Metric of the mount | Meaning |
+|---|---|
+| `poolfs_run_calls_total{call, route}` | `route` is `channel`, or `declined` for a call that the daemon has left to the mount. `statx` counts as `open` |
+| `poolfs_run_sessions` | The connected processes of all users |

@@ -68,3 +68,11 @@ The daemon's open by handle then lists the parent to find the name (`reconnect_p
 In `tests/regressions/access`, these failed before: `cut_off_daemon_grants_flock_of_newly_covered_directory`, `detached_mount_refuses_locks_after_close`, `unmount_after_directory_close_gives_ebusy`,
 `unmount_after_close_of_shared_directory_gives_ebusy`, `unprivileged_unmount_waits_for_paused_host` and `unreadable_directory_is_never_handed_over`.
 `private_mount_outlives_unmount` checks that the daemon still ends, with and without user namespaces.
+
+## A daemon without root in version 1.3
+
+With `--allow-other` it needs `CAP_DAC_READ_SEARCH`, because it opens other users' files on its own mount to keep the kernel's state current.
+
+Such a daemon opens each directory that a program opens, which takes 0.1 to 0.5 ms more. It keeps its descriptors in a private copy of the mount, for which it needs user namespaces.
+If the system denies those, the daemon logs that and uses the mount itself. An unmount directly after a `close` can then give EBUSY.
+After a lazy unmount, the copy lasts as long as any file is open. Without the copy, a file that another host has resized then gives ESTALE.
