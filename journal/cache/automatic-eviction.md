@@ -148,3 +148,17 @@ A publish takes no further round trip.
 | 48 hosts at a 3 ms round trip, 6,600 publishes/s | `eviction --files 600000 --hosts 48 --seconds 60` | 0.54 batches for each eviction. The tree is at 100.5% of its budget, and has 96% of what exact LRU keeps |
 | Setting the budget of 1 and 10 million files, mapped | `eviction-scale --files N` | 1.0 s and 8.9 s |
 | Evicting 8% of them | the same | 1.1 s and 9.3 s |
+
+## The mechanism in short
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+A *cache entry* is a file that no other file depends on, so its absence is only a miss. One function decides that, from the file, its name, its depth and the
+names of two directories; see [cache-trees.md](../../docs/guide/cache-trees.md). Only an entry is evicted, and only an entry becomes immutable when it is renamed into a *cache tree*.
+
+A host counts its changes of each cache tree in memory, and adds them to the tree's record in the background. If the tree exceeds its limit, the same commit subtracts a small
+*eviction reservation*, which the host then evicts. So no two hosts evict for the same excess. A host reserves about as much as it has written, and remembers the rest as its *backlog*.
+An operation that evicts from another tree first subtracts that much from the tree's record, so all hosts together stop at its protected share.
+Candidates come from an unvalidated random walk of the tree's listing pages. One transaction removes many, and checks that each is still a
+cache entry with the same last use. The counts decide only how much is evicted.
+A host with a large backlog delays its own writes. See [eviction.md](../../docs/guide/eviction.md).

@@ -139,3 +139,85 @@ If it is interrupted, run it again; until then neither release mounts the pool.
 
 `upgrade` also adds checksums to a base image from version 1.1 or earlier, or says why it could not. They take 0.1% of the image's size from the data heap, and cover the content as it is then.
 For a partitioned or replicated pool, or one in use, run `poolfs upgrade --base-checksums POOL` with the location that a mount uses. Mounts that start afterwards verify their reads.
+
+## Structures that a reader can skip
+
+These are part of format 2, and changing them follows the same rules. No file's name, attributes or content depends on them, except in a striped pool.
+
+### Creation options
+
+The superblock's 168 bytes from offset 272 hold the values of `--size`, `--base`, `--seal`, `--lease`, `--no-checksums`, `--max-hosts`, `--max-entries`, `--records`, `--word-lines` and `--listing-pages`, as NUL-terminated texts.
+
+### Extended records
+
+Feature bit 8 permits the records that version 1.0 would misread or leak: extended attributes, and inodes with an origin.
+Bit 32 excludes version 1.1, which ignores path guards and the state of a file. Bit 512 excludes version 1.2, which ignores [mount marks](../../docs/internals/format.md#lock-record).
+`mkfs` sets all three. In an older pool the first host to join does, only on member 0: it swaps the word with the feature bits, and then the one with the checksum.
+So the checksum of the superblock without the bits that it adds is valid too.
+
+### Striped pools
+
+Earlier releases created these, and only [`export --striped`](../../docs/operations/upgrades.md#converting-a-striped-pool) reads them. The data heap is the last region.
+The [label](../../docs/internals/format.md#partitions) has the data heap's offset and size, the stripe size, the member count *N* and the first data member *F*, which is 1 with the feature bit 4, and otherwise 0.
+
+With *D* = *N* − *F*, stripe *s* of the data heap is stripe ⌊*s* / *D*⌋ of member *F* + *s* mod *D*. A member's file has, in order:
+
+| part | size in bytes |
+|---|---|
+| member 0: everything before the data heap. Others: the superblock's page | |
+| stripes | the data heap's size / *D*, rounded up to the stripe size; none in a member below *F* |
+| unused words, and the trailer as the last | 16 × (stripes + 1), rounded up to 4,096 |
+
+### Global words of a partitioned pool
+
+| global word | value |
+|---|---|
+| 9 of partition 0 | the ASCII text `unformat` until `serve --machines` has formatted the pool |
+| 32 to 47 of each partition | 0, or the hash of a name of which a host is creating a distributed directory. It is swapped without a descriptor, and only saves the work of other hosts |
+| 63 of each partition | `{run ID / 2: 63, is verified: 1}` with the tag 0: the latest run of the member's server that a host has begun to compare with the other members' high-water marks. After a refusal, the run ID is inverted |
+
+### Hosts and global words
+
+| structure | content |
+|---|---|
+| host area | the incarnation that wrote it (8 bytes), process ID (4), host name (68), description (240), traffic summary (128), block transfer record (32), revocation request (16), reserved (16), then hazard slots, each an inode number or 0. Up to version 1.2, the host name had 116 bytes and the description 320 |
+| traffic summary | the low half of the XXH3-64 of the rest, seeded with the incarnation (4 bytes), sequence number (2), tree count (1), member count (1), the host's entry, and 11 entries for the trees and then the members. An entry has a key, requests, bytes and errors per second, and the p99 in µs (2 each). The key is a tree's index, a member's index plus 1, or 0 for the sum of the others. The rest are the upper halves of floats |
+| block transfer record | the inode whose reserved blocks a worker holds, or 0 (8 bytes); the first block, the end block, the number of spare blocks and the worker (4 each); the block checksum of those 24 bytes, XOR the hash seed (8) |
+| revocation request | only in the area of host 0, and swapped without a descriptor: `{high bits of the XXH3-64 of a token's name: 56, state: 8}`, then the pool time of the request (8 bytes). The states are none, pending, revoked and unknown token, from 0 |
+| heartbeat | `{pool time / 256: 56, beat count: 8}`, or 0 while the host joins; then its wall time (8 bytes) |
+| global words 1 and 2 | the pool time at which a host last loaded the free space for eviction, and the complement of `{files: 32, blocks: 32}`, which then limits every cache tree with a budget. Both are swapped without a descriptor |
+| global word 3 | the census word: `{resume time / 2²⁶: 37, excess of the pool time in ns / 2¹⁴: 15, live hosts: 12}`, swapped without a descriptor. The highest excess means that the pool time must step |
+| global word 4 | `{pool time / 256: 56, generation: 8}`, raised under the same transaction ID within a generation; 0 until a host joins. See [Time](../../docs/operations/time.md) |
+| global word 5 | retention request: `{deadline in pool time / 2²⁰: 43, directory mask: 21}`, swapped without a descriptor. A directory has the bit (high 32 bits of inode × 0x9e3779b97f4a7c15) mod 21 |
+| global word 6 | the number of cache tree indices that were tried, in a cycle from 1; creating or removing a tree changes its transaction ID |
+| global word 10 | the pin word: each unpin increments it, from any initial value. A pin and a joining mount invalidate it |
+| global word 11 | the repair word: each step of `fsck --repair` that relies on an earlier pass increments it |
+| global words 12 to 15 | priority requests: `{log2 of the timeout in ns: 7, three hashes of addresses: 19 each}`, without a hash for every address, swapped without a descriptor |
+| host word 0 | `{incarnation: 60, is_remote: 1, state: 3}`; the states are free, live, expired, fenced and dead, from 0. An incarnation is a multiple of 8, except in versions up to 1.2. No host sets feature bit 32 or 512 beside one of those. If bit 3 is set, the host's highest level is 0, and otherwise bits 4 to 11 hold it |
+| host word 1 | the number of hazard slots that may be in use |
+
+### Hints and overflow trees
+
+If the record has at most 176 bytes, bytes 188 to 191 of its unit may hold the index of the inode's table slot. They are only a hint.
+
+A worker's overflow tree consists of the same pages. Its root has the worker as its parent, and parent slot 1. A leaf slot
+is 2⁶¹ plus a record, which holds a remove version and a deadline (8 bytes each), and then a copy of a removed name record.
+
+### Reserved bytes
+
+These are zero. Giving one a meaning that an older program would violate takes a feature bit, and no new version.
+
+| bytes | reserved for |
+|---|---|
+| superblock, 456 to 503 | the parameters of features |
+| the last 16 bytes before a host's hazard slots | further facts about the host |
+| record kinds 8 to 15 | shared content, host names |
+
+### Freezing a version
+
+| To freeze a new version | Run |
+|---|---|
+| Every structure, from the library | `cmake --build --preset release --target format_fixture` |
+| What a released binary writes through its mounts | `sudo tests/format/write-mounted-fixture BINARY NAME`, also with `--servers 5` |
+| The same for `serve --machines`, with stale replicas | `sudo tests/format/write-ring-fixture BINARY NAME 3` |
+| A striped pool with a nested seal, and a hard link to a sealed file | `sudo tests/format/write-nested-seal-fixture BINARY` |

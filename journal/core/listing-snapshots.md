@@ -50,3 +50,55 @@ The first listing on loopback did not gain: 28 to 41 ms before, 33 to 52 ms afte
 The listing is now a small part of most programs in `bench/listings.sh`. For a directory of five files over TCP, `find` made
 3 lookups, 3 attribute requests, one OPENDIR and one RELEASEDIR, and took 18 round trips (25 before). `ls -lR` made 38 lookups.
 Those requests, and the pool lock that lets `flock` on a directory exclude other hosts, cost more than the entries.
+
+## Shards and listings in full
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+### Directories
+
+A directory's names are in the overlay table, and the rest of its state is divided into *shards*. A shard is one cache line: a version, a time,
+an entry count, and the root of a tree of *listing pages* whose leaves refer to name records. A host shares an existing shard until it meets a
+conflict, and then adds its own. If many hosts lose at once, a few of them add shards for the others. Hosts in a hot directory share no word, and a cold directory has one shard. A remote commit occupies
+its shard for a round trip, so a remote host adds up to eight for its concurrent commits.
+
+**R6. Every change of a directory's entries writes one shard, and removing a directory writes them all.**
+`chmod`, `chown` and `utimens` would starve if they wrote all shards at once. They set the flag `kInvalidating`
+in the inode instead. Nobody uses a flagged inode before a second transaction has *invalidated* every shard, by writing it, and cleared
+the flag. Only the finitely many operations already in flight can delay that.
+
+### Listings
+
+A listing is a snapshot, and no writer waits for it. It is complete in the host's memory before the first entry
+is returned, so a slow or paused reader needs nothing from the pool.
+
+The *snapshot version* is the version and the record count of every shard at one instant. Each insertion and each removal of a name record adds 1 to
+a shard's version. A record stores its *insert version*. A removed record stays in its worker's fixed-size *removal log*, with its *remove version*.
+A listing takes the records in the pages that were inserted by the snapshot version, and adds those from the logs that were removed after
+it. **It is complete when it has as many records as the snapshot version counts**, whatever else the logs have dropped.
+
+For example, a directory with one shard holds `a`, inserted at version 3, and `b`, inserted at 7:
+
+| step | the listing host | another host | found |
+|---|---|---|---|
+| 1 | loads the shard twice, with equal results: version 10, 2 records | | |
+| 2 | copies `a` from the first slot, and keeps it, since 3 ≤ 10 | | `a` |
+| 3 | | renames `b` to `c` at version 11. `c` takes the slot, and `b` goes to the removal log | |
+| 4 | copies `c` from the second slot, and skips it, since 11 > 10 | | `a` |
+| 5 | has 1 of 2 records, so it reads the logs. It keeps `b`, since 7 ≤ 10 < 11 | | `a`, `b` |
+
+The result is the directory at step 1. A plain scan could show both names of a renamed file, or neither, if the new name lands in another slot.
+
+If a record is in neither the pages nor the logs, the listing loads a new snapshot version and keeps what it has found. In a small directory, the first attempt does so without reading the logs.
+The third attempt stores a *retention request*. Until its deadline, a writer that removes a record of that directory also adds a copy to
+its *overflow tree*, which has no fixed size. So that attempt ends however fast the directory changes. If the pool
+has no free record or page, the fifth attempt publishes a priority request for every word instead. The copies are freed after the deadline, or before any operation reports ENOSPC.
+
+A host keeps its latest snapshot of a directory while a handle has it, and for 10 s longer. The next listing
+shares its unchanged parts, and finds the changes in one of three ways:
+
+| since the previous snapshot version | the listing loads |
+|---|---|
+| no shard version has changed | nothing more |
+| the removal logs have every removal; the versions and counts give their number | those records, and for new names the index pages and the leaves that were not full |
+| otherwise | all pages, and the records of the slots whose transaction ID has changed |

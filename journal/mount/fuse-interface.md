@@ -116,3 +116,23 @@ pending signal of each request that is still waiting at its next tick.
 The first shutdown code stopped waiting requests as an interrupt does. The kernel turns the EINTR of a
 lock request into ERESTARTSYS, and with no signal pending, `fcntl` returned errno 512 to the program.
 The SIGTERM test found it. Such requests now get ENOTCONN.
+
+## Rule R12 in full
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+The [base image](../../docs/guide/base-image.md) is immutable. An overlay entry shadows a base entry, and a whiteout hides
+it. A freed base inode leaves a permanent whiteout, so that a stale handle cannot restore it.
+
+**R12. The kernel caches only what cannot change meanwhile:** sealed subtrees, the content of immutable files, and
+the names of pinned directories. A pin is removed only while one host is joined, after its kernel has forgotten the directory.
+No result depends on the answer to an earlier request:
+the daemon presumes the outcome of a lookup only if the create or rename that follows checks the same name. See [mount.md](../../docs/guide/mount.md).
+
+The kernel keeps a size, pages and a directory's parent regardless, and offers no request that could refuse their use. So the
+daemon tracks a bound on each, lets no write depend on them, and corrects them by system calls on its own mount. Two hosts' page
+caches cannot be kept equal, so a writable mapping takes a third kind of file lock, the *mapping lock*, and writes back only the bytes that
+differ from the page as it was served. The holder drops its pages and hands that lock over when another host requests it.
+
+Some requests lack a fact that their answer needs, such as whether a write appends. The daemon then reads the calling process. That
+can block for as long as the process does, so it runs on another thread, and the request waits for it with a timeout.

@@ -80,3 +80,41 @@ ccache calls `stat` on an entry's directory twice for each file that it stores. 
 A directory with over 16 names cannot become distributed, and `fsck --repair` corrects only one flipped bit of a copy, as of any directory's record.
 
 **Tests.** `tests/simulation/{directory_placement,distributed_race}_test.cc`, the partitioned seeds, nine patches in `tests/defects`, and the two Spin models.
+
+## The rules in full
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+In a partitioned pool, a *local* directory has its inode and all its names in one partition. A *distributed* directory has a *copy* of its inode in every partition, and hashes its names over them.
+Each copy has its own line, shards and path guards, and acts as an ordinary directory for the names of its partition. A new inode is in the partition of its name, so an operation on a file needs one partition.
+
+| a directory becomes distributed | if |
+|---|---|
+| by `mkfs` | it is the root |
+| by `cache create` or `import` | it is the given directory, a tree's root or one of their ancestors, and has at most 16 name records. One commit moves those to their partitions |
+| by `mkdir`, or by `cache create` above it | its parent is a distributed directory of a cache tree with fewer than 16 other subdirectories, it is at most three levels below the tree's root, and its name has at most 32 bytes |
+| by *overflowing* | it has more than 16 name records and gets another, while the entries of its partition are overfull. This needs [level](../../docs/operations/upgrades.md) 1 |
+
+The names of an overflowed directory stay in its home, so one commit suffices for any size. A new name is hashed to another partition, and goes to the home only if that is much emptier.
+A lookup tries both. Every insertion writes the bucket version in the hashed partition, which keeps the name unique (R5).
+
+A directory stays distributed. The local directories of a fan-out spread over the partitions by their names. A subdirectory of a local directory stays in that partition,
+unless one of two others is emptier by a sixteenth of its capacity, or has fewer entries by 1/64. A distributed directory below a local one is correct, but every path to it needs the local one's partition, so `cache create` and `status` warn of that.
+
+Every change of the directory's record or times writes all copies in one commit, so an operation may use any copy. The record includes the directory's name.
+A path walk takes the numbers of distributed directories from the host's memory, and checks the parent, the name and the link count in the copies of the partition in which the path ends.
+A lookup of the directory itself uses a random copy. Hazard slots, locks and extended attributes belong to the *home* copy, which is freed last.
+
+R6 holds in each copy, and `rmdir` writes the shards of all copies in one commit. For a rename, `chmod`, `chown`, `utimens` or a new budget, `kInvalidating` is a *barrier*:
+
+1. The commit of the change sets the flag in all copies.
+2. Each copy's shards and path guards are written. The copy records that, with its shard versions. One commit does this for as many copies as conflicts allow.
+3. One commit clears the flag in all copies, once each has had step 2.
+
+Nobody uses a flagged copy. A host that meets one polls it for 0.4 to 0.8 ms for each partition, and then takes steps 2 and 3 itself.
+
+A batch for several partitions has no order, so a snapshot version is two equal rounds of loads of all shards. If three rounds differ, the listing begins a barrier that changes nothing.
+No name changes between the last step 2 and step 3, so the recorded shard versions are a snapshot version, which the listing finds however slow it is.
+After such a barrier, a host begins no other for nine times its duration, and at most 2 s. A full partition may record no versions, and the listing then publishes a priority request in every partition.
+
+`stat` is exact. It loads the time of every shard, and validates one word of each copy, which counts its subdirectories. So `stat`, a listing and `rmdir` send requests to all partitions.

@@ -70,3 +70,30 @@ Two of the four defect patches survived the random seeds: each needs another hos
 `PartitionTransactionTest` now pauses one commit over two words at every access, and catches them.
 
 The older patch `r11-abandoned-commit-is-not-resolved` stopped failing `OutagePointTest` in the same period, for [a reason in that test](../bugs/outage-points-share-one-random-length.md).
+
+## The rules in full
+
+The manual had these details at 3dff1cef, and now has a summary.
+
+A [partitioned pool](../../docs/operations/partitions.md) divides every region into one range for each *partition*, so an index determines the server. A name, the inode created under it,
+and that inode's first blocks, locks and hazard slots normally share a partition. An inode's *home* is its number modulo the partition count. A host and each of its workers keep one index
+and one sequence everywhere, and a worker has an *area* with a descriptor, a reservation and a removal log in each partition. R7 to R9 hold in each partition.
+
+The parts of a batch run in their partitions at once, in no order. Their comparisons show that all words loaded earlier held their values when the batch began (R1).
+What the same batch loads takes a further one to validate, unless the word has the transaction ID of a validated one: that transaction was decided earlier.
+So a commit that gives an inode a name in another partition writes both slots, and a lookup takes two round trips. A write set in one partition commits as above. Otherwise each partition gets a *segment* of it:
+
+| | voting commit | ordered commit |
+|---|---|---|
+| used by | the first two attempts | all later ones |
+| write intents | on every word, in all partitions at once | one partition after another, once every payload and descriptor is stored |
+| the CAS that commits | the last one that sets a segment's *vote word* to yes | the one on the primary |
+| a host that meets a write intent | swaps a missing vote to no, and cleans its own partition | finishes the transaction |
+| round trips for *k* partitions | 1, and 1 for the cleanup | *k* + 1, and 1 for the cleanup |
+
+A helper can abort a voting commit but not an ordered one, so operations stay lock-free. A write intent can outlive the commit's visibility elsewhere, so no reader uses its old value.
+
+An inode's record, extent nodes and reserved blocks are always in its home. Other blocks can be [elsewhere](../../docs/operations/partitions.md#space), and no extent crosses a partition's end.
+A read of such blocks is followed by a comparison of the inode's slot. Each refill shows a worker the usage of that partition, and after a change of 1/64 it loads the usage of all.
+
+Budgets are pool-wide. A host samples two partitions of a large tree at a time, whose candidates compete by age. An operation without space evicts in the partitions that it needs.
