@@ -181,7 +181,7 @@ file frees, where a real run measures.
 A scan makes one request per file and keeps 88 bytes plus the name of each in memory; `--watch`
 holds up to two scans. If an entry or a directory has vanished meanwhile, another scan checks whether it was only renamed. If any directory of the pool was moved meanwhile, a scan of the pool's table checks whether one was missed. With `--created-*`, the directory is scanned at least twice, and so is the pool's table, with one pool operation for each directory and matching file of the pool. Each scan then makes one more request per directory. A removal is one request, which also reads the open files of all hosts. Both run on `--jobs` threads (8); raise it when the
 pool is behind a memory server, where each request waits for the network.
-[Limits](../../docs/reference/limits.md#time-at-scale) has measured times.
+[Limits](../core/time-at-scale.md#figures-from-before-version-13) has measured times.
 A directory is opened relative to its parent, so its depth adds almost no cost and has no limit.
 
 The commit of this run was not recorded:

@@ -100,3 +100,13 @@ be corrected by a new pool.
 
 `--max-hosts` defaults to one per 32 MiB, between 8 and 256, and each host takes about 3.4 MB of a pool
 of this size. A machine that loses power keeps its record until it is [fenced](../../docs/operations/maintenance.md#failed-hosts), so allow for some.
+
+## Spare blocks in version 1.3
+
+Four things take data blocks besides file content: a name longer than 152 bytes, a symbolic link, more than 160 bytes of extended attributes,
+and the extent list of a file in more than 7 pieces. Each worker also keeps 6 blocks for deletions.
+While a file has unwritten blocks from `fallocate` or is mapped for writing, and after `fallocate` of a written range until it is emptied, it holds 16 spare blocks, and one more for about
+every 30 of its blocks. They let a full pool write all reserved blocks, and overwrite 32 KiB at once. `fallocate` of a written range adds up to 256, for overwrites of 1 MiB.
+Concurrent writes to the file take turns with them, and wait up to 2 s for those that a [paused host](../../docs/known-issues.md) has borrowed. A dead host's recovery returns them.
+If other programs take the space during an `fallocate`, it frees what it has reserved, unless somebody may rely on that: the file has changed meanwhile, or the blocks are mapped.
+With files of 1 to 120 kB and random eviction, content still fills 97% of the data heap of a 128 MiB pool after 95 turnovers.

@@ -36,3 +36,20 @@ eleven times as long.
 | 1 million entries: list | 0.17 s | 0.72 s |
 | 1 million entries: `prune`, scan only | 0.81 s | 7.3 s |
 | 1 million entries: `prune`, scan and remove all | 1.7 s | 18 s |
+
+## Figures from before version 1.3
+
+The time for a large file or directory is proportional to its size. These figures are from a busy 32-core AMD EPYC virtual machine, with a mapped pool:
+
+| case | time | command |
+|---|---|---|
+| Write a 10 GiB file; read it on another mount | 5.6 s; 2.2 s | `bench/limits.sh` |
+| Remove it, which frees in the background | 5 ms | same |
+| Create a million entries in one directory; list them; `prune` them | 80 s; 0.7 s; 18 s | same |
+| Remove a million entries with Go's `os.RemoveAll` | 36 s | `bench/listings.sh mmap 1x1x1000000` |
+| First listing of 100,000 entries; repeated, if unchanged | 12 to 19 ms; 0.02 ms | `poolfs_library_bench listing --hosts 1,4` |
+
+A host's first `readdir` of a directory reads all of it, even if the program needs one entry: the listing is a
+[snapshot](../../docs/internals/design.md#listings). It takes 32 bytes plus the name for each entry, shared by all handles. A later listing
+reads the changes, or 17 bytes for each entry if a writer has removed more names than its removal log holds.
+On a pool with no free record or listing page, a listing that has restarted four times makes all changes wait, for up to 0.27 s in each attempt.

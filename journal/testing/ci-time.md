@@ -83,3 +83,28 @@ That outcome [was thought to be fixed](../bugs/concurrent-directory-renames-give
 | `stat_mixes_two_versions` | 7 of 7, but once with only 3 hits among 18,693 versions | `race` |
 
 The kernel versions that changed the two ranged scripts are unknown. The ranges end at 7.2, so a kernel from 6.13 to 7.2 that passes will ask for a shorter range.
+
+## Stages and priorities in version 1.3
+
+| Stage | Runs | Priority |
+|---|---|---|
+| `lint`, `spin` | The static checks and the Spin models | Idle |
+| `release` | `./dev test`, without FUSE over io_uring. It starts with the histories, which run alone | Normal |
+| `demo`, `readme` | `./dev demo` and the README's examples | Normal |
+| `guests`, `defects`, `asan-simulation` | The tests on [older kernels](../../docs/internals/development.md#older-kernels), the defect patches, and the simulators under ASan | Low |
+| `uring`, `conda`, `main-job`, `upgrade`, `asan`, `tsan` | The tests over io_uring, `run-conda`, `run-main-job`, `run-upgrade`, and the tests under both sanitizers. One CTest process runs them after `release`, as `combined` | Normal |
+
+Every checkout shares ccache and `~/.cache/poolfs-dev`, which holds the downloads, the tests' last durations, and the passes of clang-tidy and Spin under hashes of their inputs.
+The tools from conda-forge are in `/var/lib/poolfs-dev`.
+
+Both sanitizer presets disable compiler warnings, which the instrumentation makes unreliable.
+ThreadSanitizer checks the private memory of the daemon and the server. It treats two requests as
+concurrent only if they overlap in time. It ignores pool memory, which the [simulation](../../docs/internals/testing.md) covers.
+
+`FAILURE_DIRECTORY` replaces `/var/tmp/poolfs-failures`.
+
+| Path in that directory | Content |
+|---|---|
+| `output.log` | The test's output and its sanitizer reports. After a timeout, also the state of each thread |
+| `tmp/evidence/` | The logs of its daemons and servers. For a fault test, also `seeds.log` and the history, which `poolfs_fault check DIRECTORY` reads |
+| `tmp/` | What it left in `/tmp`, such as the record of `tests/history` |

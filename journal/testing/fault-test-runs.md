@@ -101,3 +101,70 @@ all 8,132 registers, with 1.2 million operations, of four records: two from sepa
 and `pause-beyond-lease`. It did not decide the single register of `one-name` within 10 s. With 300 reads of
 one record falsified, both checkers rejected 299 registers. The translation from calls to operations is
 common to both.
+
+## The workload and the scenarios in version 1.3
+
+The test knows poolfs only through its command line and system calls. Two client processes on each mount
+publish, fetch and evict 2,000 names with Zipf popularity and a mean size of 28 kB. They also race to rename
+shared files and directories, list directories, overwrite files in place and reread old descriptors.
+`--load 1` is the peak: 4,000 publishes, 10,000 hits and 6,000 misses a second. In any scenario, `--pin` pins
+every second directory of the workload. The `fault` label
+runs `full-pool-faults` with and without it. `--cache-tree` moves the workload into a [cache tree](../../docs/guide/cache-trees.md), and sends a third of the
+publishes, fetches and evictions over [HTTP](../../docs/guide/http.md), where one `PUT` in eight is interrupted. The two `pause` scenarios refuse it.
+
+Each client records every call with its times, its result and a checksum of its bytes. Every scenario's
+record is checked against P1 to P5, and then `fsck` must account for every unit. `run` and `check`
+print the p50, p99 and maximum latency on hosts without a fault: of publishes, hits and misses, and on a line
+of their own, of the calls refused with ENOSPC.
+
+| Scenario | Faults |
+|---|---|
+| `one-directory`, `one-name` | None. All hosts use one directory, and then one name. |
+| `pause`, `pause-beyond-lease` | Four hosts are stopped with `ptrace`, two inside a read and two inside a write: in the middle of the `memcpy` if mapped, at the data's send or receive if remote. Others replace those files and write twice the pool's size. |
+| `rename-steps` | Eight hosts are paused, and killed, during renames of a file, of a directory and over a file, while 40 use the directory. The stop moves through the points before and after each CAS if mapped, and each send if remote. Stops between two plain stores are left to `CrashPointTest`, and cuts inside a batch to `BrokenCommitTest`. |
+| `kill-after-return` | The caller kills its daemon with the next system call after `link`, `rename`, `unlink`, `write` or `close`. Another host then reads. |
+| `exhaust-table`, `-records`, `-words`, `-listings`, `-data` | That resource is filled, held full and partly freed, in a loop. |
+| `random-faults` | Two injectors kill, pause and restart random hosts, for less or more than the 4 s lease. With `tcp` they also kill the server. |
+| `server-faults` | The same, while each server of a partitioned pool is killed and paused in turn. With `--replicas 2`, a killed server also loses its file. |
+| `replaced-directories` | While a host is paused, directories that it has used are exchanged, removed and recreated. |
+| `lock-faults` | The faults of `random-faults`, while two threads on each host increment counters under locks. First a holder is paused until its lock is broken. |
+| `outage` | Each server is paused, and killed, until every host's calls have timed out. Every host must then resume. |
+| `client-faults` | Clients under [`poolfs run`](../../docs/guide/run.md) are paused and killed inside calls. The other client of the same host must go on too. |
+| `full-pool-faults` | The faults of `random-faults`, while up to 16 hosts hold the data heap full. Each frees 1.5 MiB at most twice a second and takes whatever is free. The run continues after `--seconds` until other hosts were refused during a kill, a short pause and a pause beyond the lease. It fails if 100 more faults do not achieve that. |
+
+In a long run of `random-faults`, such as `--seconds 1800`, the memory of a daemon that is never killed may grow by at most 10% in the second half.
+`poolfs_fault export` prints each name's operations on a compare-and-swap register, for a second checker such as Porcupine.
+[The journal](fault-test-runs.md) records past runs, and [Performance](../../docs/reference/performance.md) has the latencies during faults.
+
+## Commands for separate machines
+
+`poolfs_fault`'s other commands run the same workload and checker on separate machines. Every timestamp comes from one `serve-clock`, so the
+machines' clocks do not matter; each recorded interval grows by about one round trip, and so do the reported latencies.
+
+```sh
+poolfs_fault serve-clock 0.0.0.0:7001                          # on a machine that is never cut off
+poolfs_fault init history --lease-seconds 6                    # on each host
+id="--host 1 --clock clock-machine:7001"                       # --client is unique for each command
+poolfs_fault prepare history /mnt/pool $id --client 100        # on one host
+poolfs_fault client history /mnt/pool $id --client 101 --load 0.002 &
+poolfs_fault record-fault history pause $id --client 102 --seconds 18   # inject the fault meanwhile
+kill %1; wait; poolfs_fault audit history /mnt/pool $id --client 103
+poolfs_fault check history                                     # after copying all hosts' files together
+```
+
+For a cache tree, give `init` `--cache-tree`, and the others the tree in place of the mount. `client --http-url-file`,
+`lock-client` and `change-directories` add the rest of the workload.
+
+## The check of 6b9417b
+
+At 6b9417b, 17 hosts recorded 1,792,321 calls in 634 s on a striped pool of 8 `--machines`, through both FUSE transports, HTTP and `poolfs run`.
+Daemons were killed 110 times and paused 221 times. The machine of member 0's primary was paused, cut off, destroyed and replaced, and so were data machines.
+No change was lost, no read was wrong, no host without a fault got an error, and `fsck --data` passed. The checker rejected one call:
+a `futimens` under `poolfs run` returned ESTALE while its own daemon was killed. Such a call now returns the dead mount's error.
+
+That commit also passed 50,000 seeds of the replication [simulator](../../docs/internals/testing.md), and all but two of 18,713,000 seeds of the file system's:
+
+| Seed | Result |
+|---|---|
+| 2726968 | A violation of P2. A change of a file's times commits just after another host's `unlink`, and then an outage begins. Its reply had the old link count. The call now fails with EIO, and the seed passes. |
+| 1000000000594 | The linearizability search exceeded its limit. It now ignores the order of bytes that nobody reads, and the seed passes. |

@@ -98,3 +98,35 @@ slots of an expired host. That run kept no history, and 15 further runs passed.
 
 `SignalInterruptsAWaitingRead` over io_uring failed in one of three TSan runs: its shell did not exit within
 60 s of SIGTERM. The cause is [not confirmed](intermittent-tests.md#failures-of-whole-runs).
+
+## The scripts in version 1.3
+
+```sh
+tests/guest/run 6.1 --gtest_filter='LockTest.*'   # cases of tests/fuse, spread over the guests
+tests/guest/run 6.12 fuse 'tools:*.Linkers/*'     # several directories, each with an optional filter
+tests/guest/run 6.1 -- bash -c 'uname -r; "$POOLFS_BINARY" --version'
+POOLFS_BINARY=/tmp/old-poolfs tests/guest/run 6.1 --gtest_filter='*mmap_dev'
+```
+
+A guest sees the host's root directory, except `/dev`, `/proc`, `/run` and `/sys`, and its changes
+are discarded. It has Debian's `fs.protected_*` settings, and only a loopback network. A skipped test
+fails. The cases on FUSE over io_uring are not selected, because these kernels lack it.
+
+A guest's clock advances by 1 ns for each instruction, and in real time only while the guest is idle.
+So its timeouts do not depend on the host's speed or load. One host thread runs its two CPUs in turn.
+
+`tests/guest/run-main-job 6.1` runs `poolfs bench` in three guests that share one `/dev/dax0.0`,
+on a nearly full pool. It pauses one guest beyond its lease, kills it, boots it again, and ends with
+`fence` and `fsck`. The guests share the host's CPU caches, so this tests neither cache-line write-back
+nor a fabric.
+
+CI runs both scripts on both kernels. With fewer than 8 cores it runs only Linux 6.1 and mapped
+pools in guests, and only the tests with concurrent load under ThreadSanitizer.
+
+| Variable | Default | Meaning |
+|---|---|---|
+| `JOBS` | All cores | Each guest takes one, or two with `ACCELERATOR` |
+| `ACCELERATOR` | Unset | `tcg,thread=multi` runs the CPUs in parallel on the host's clock, as `run-main-job` does. `kvm` is untested |
+| `GUEST_MEMORY` | `3G` | For each guest, allocated on use |
+| `TIMEOUT_SECONDS` | 1200 | A guest that prints nothing for this time, by the host's clock, fails |
+| `DEBIAN_MIRROR` | `http://deb.debian.org` | The source of QEMU and the kernels. Delete `~/.cache/poolfs-dev/guest-*` to update them |

@@ -41,3 +41,9 @@ A script that passes may have lost its trigger, so two further comparisons used 
 - Seven scripts of bugs that have been fixed since 19255a7 ran against that release. Six showed their bug with the same verdict. The seventh needs an option that the release lacks.
 - Six scripts of open races had missed their race. Three missed it with the old harness too, and one showed it with both. `fallocate_beside_competitor_sets_size` showed it in 1 of 6 runs, against 2 of 5
   with the old harness, and `asynchronous_write_beside_inode_lock_is_appended` in 0 of 6, against 1 of 5. These counts are too small to show a difference.
+
+## Lists and packages in version 1.3
+
+Each script in `tests/regressions/` shows one bug on unchanged `poolfs` processes, and needs root. `open_bugs.txt` lists the scripts whose bug is open,
+and `kernel_limits.txt` those whose behaviour only the kernel could change. `two_cores.txt` lists those for which CTest reserves a second core.
+The scripts share the package `tests/support/python/harness/`: a script calls `run_test()` of the `*_cluster` module with its topology. Steps that only one area needs are in that area's `*_steps.py` files.

@@ -82,3 +82,31 @@ takes the role, since the newcomer copies from it. No host reached it, so it han
 The seed's file was small enough to end that cycle; a real one would have served hosts for 50 ms of every 500, until the partition ended.
 
 Such a replica now asks only after a host has reached it. A timer was the alternative, and would repeat the stall at each expiry. The model already lets a handover begin at any time, so it is unchanged.
+
+## Faults and checks in version 1.3
+
+`tests/replication_simulation` runs one [replicated member](../../docs/operations/replication.md) on a seeded clock and network. The
+servers are the real `Session`, `ControlSession`, `ReplicaDriver`, `Replica` and `Arbiter`. The hosts have the real
+handshake, batch codec and batch history. They use both reply routes, and revoke each other.
+
+| Dimension | Values |
+|---|---|
+| Fault, brief or long, of any server or arbiter | Kill, silent crash, pause, a closed log; eight cuts, three of them one-way; an old, empty, damaged or overwritten file |
+| Scenario of a sweep | No change, failover of either replica, partition, an obsolete primary, withdrawal, catch-up with and without a handover, handover, restart of all, a new arbiter, a move of either replica. With the suffix `_early`, the hosts may not know the backup yet |
+| Random seed | Three or four rounds of one fault, or of 2 to 7 overlapping ones with lost, duplicated and delayed messages; moves and `promote`; chunk, window and write sizes |
+| Damaged pages, 200 seeds each | Flipped bits in both replicas, in a sole primary that may restart, and before a move; a page that both have lost |
+
+| Check | Fails when |
+|---|---|
+| Linearizability | A call misses a confirmed or observed write, two writes create one version, a read mixes versions, or a call succeeds in a revoked epoch |
+| History | A host gets ESTALE, or a write does not advance the batch count |
+| One primary | Two replicas serve alone |
+| One fault | A host completes no call within 1 s of simulated time, while the fault lasts |
+| Recovery | After the repair, the member is not redundant within 10 s, its files differ, or it does not survive the loss of its primary |
+
+Overlapping faults may leave the member waiting for `poolfs promote` only if they destroyed a file, or hit the end
+of a move. At most one file of a round returns old. `ReplicaLocator`, `SocketPool`, the links between servers and
+`ReplicaService` need sockets or threads, so the simulator has its own versions, and `tests/replication` covers the
+real ones. A step is atomic, so a kill inside a batch is not simulated, and neither are partitions.
+
+Without the `_early` scenarios, the sweep of all steps passes its 463,220 cases in 14 core-minutes. Seeds 0 to 49,999 pass in 10.

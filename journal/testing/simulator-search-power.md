@@ -78,3 +78,70 @@ simulated store buffer happened to drain in that run, so the defect patch passed
 A seed takes about 19,000 steps and 3 ms. Formatting a fresh pool of under 1 MiB for each seed is
 cheap enough that I dropped the planned snapshots. The checker orders an accepted query at once, and
 computes a state's hash only after its first backtrack.
+
+## The simulator in version 1.3
+
+| Part | Directory in `tests/simulation` | Job |
+|---|---|---|
+| Backend | `backend` | A `Pool` and an `Environment` on Boost.Context fibers, and the seeded scheduler |
+| Model | `model` | The sequential file system and the linearizability checker |
+| Cluster | `cluster` | Hosts, clients, workloads, faults and the final checks |
+
+The backend produces what `src/pool/pool.h` allows. Plain copies are split at a random byte. Small
+stores wait in an x86-TSO store buffer until a fence or CAS. A remote batch stops after any prefix,
+and its remainder can arrive late, until the host reconnects or is revoked.
+
+A real mapped host loads words and commits without a batch. Seeds from 10¹² on run that code, on a protected mapping
+whose page faults are the scheduler's steps.
+
+A seed selects:
+
+| Choice | Values |
+|---|---|
+| Backend | Mapped, or remote with a metadata cache, broken connections and outages that time out. A third of the remote pools are partitioned, and their servers restart, pause and are cut off |
+| Geometry | From 2 buckets, 32 units per heap, removal logs of 2 entries, 1-bit fingerprints and extent nodes of 4 |
+| Base image | Empty, or with files, a hard link, a symbolic link and a sealed directory |
+| Operations | A random subset, or a mix that targets one protocol. Most act on what another host's call in flight depends on. A fifth of the seeds add cache trees, unnamed files and publication. Every second block of 10,000 seeds adds whole paths, deferred releases, pins and unpinning |
+| Even seeds | 2 to 5 hosts run at once, with 1 or 2 clients and a maintenance thread each. The schedule is uniform, PCT, or stalls fibers between two kinds of access |
+| Odd seeds | 3 hosts run in turn. One pauses inside a call while the others make a few calls and read the tree |
+| Faults | Kill, power loss, restart, a pause shorter or longer than the lease, a stalled thread, `fence` by an operator that itself stalls or dies, clock skew, interrupted calls |
+
+The model does not cover `fcntl` byte ranges, `lseek`, set-ID bits, supplementary groups or the
+change time, and it treats all clock times as equal. `tests/library` covers those without faults. A
+load of more than 128 words advances 128 words per step. Power loss keeps the host's stores: lost
+cache lines are not simulated.
+
+`RandomSimulationTest` fails unless it reaches each of the library's counters, and each event of `cluster/coverage.cc`.
+A million seeds take about five minutes on 12 cores.
+
+A failure prints its seed. A linearizability failure also prints the model's state after the longest
+valid order, and the calls that cannot follow it. In the trace, each line has the step, the fiber and
+the event. A word is shown as `value/tag`.
+
+```
+   3403 host3.2        CALL #16 host3 unlink 400000000000001b/n1
+   3436 host3.2          read    record 32+0, 49 bytes
+   3437 host3.2          read    record 32+49, 15 bytes
+   3438 host3.2          compare slot 18 == 200300000020/6c
+```
+
+`CrashPointTest` stops a host before every pool access of an operation, on both backends, in three ways:
+
+1. The host is killed.
+2. It pauses beyond its lease, and resumes after another host has reused every free block.
+3. It pauses, and the other host also repeats its operation and deletes every name.
+
+In the first and third, the other host must first repeat the operation and read the whole tree with
+the clock frozen, in at most 2,000 accesses per call. The operations include reclamation,
+recovery, leaving and joining.
+
+`RaceTest` pauses an operation before each of its accesses, and runs the one sequence that can
+invalidate it: a `chmod` during a create, two directories moved into each other, a reclaimer against
+a host that returns from expiry. `PathRaceTest` and `PinRaceTest` do that for dependent reads and unpinning.
+`ContentionTest` and `PriorityRequestTest` first make the operation lose to an appender.
+
+`DistributedRaceTest` has the races of [distributed directories](../../docs/internals/design.md#distributed-directories), and `DirectoryPlacementTest` counts the partitions that each operation uses.
+With `POOLFS_SIMULATION_PARTITIONS=distributed` or `=random`, the remote scenarios of the other tests have three partitions, with distributed directories or with inodes placed at random.
+`CrashPointTest` then stops at every eleventh access. `EvictionCrashPointTest` and the limits of `SimulatedListingTest` assume one partition.
+
+The sanitizer build runs every seventh seed and crash point, and then further seeds until each rare path is covered.
