@@ -34,7 +34,7 @@ TEST_P(PruneEntriesTest, EvictsKnownLayoutsAndReportsTheRest) {
     fs::permissions(get_cache() / path, static_cast<fs::perms>(mode));
     if (kind == CacheEntryKind::kNone) other_paths.insert(path);
   }
-  wait_for_open_file_count(0);
+  cluster_->wait_for_open_file_count(0);
   for (const char* directory : {"extracted/.git/objects", "extracted/.git/objects/ab/"}) {
     EXPECT_THAT(run_poolfs_checked({"prune", get_cache() / directory, "--max-age", "1h"}),
                 HasSubstr("removed 0 files"));
@@ -74,7 +74,7 @@ TEST_P(PruneEntriesTest, UploadIsAnEntryOnlyInItsDirectory) {
 
 TEST_P(PruneEntriesTest, KeepsTheRootOfATree) {
   put_object("object", 1);
-  wait_for_open_file_count(0);
+  cluster_->wait_for_open_file_count(0);
   run_poolfs_checked({"prune", cluster_->get_mount(1), "--max-size", "0"});
   EXPECT_TRUE(fs::is_empty(get_cache()));
 }

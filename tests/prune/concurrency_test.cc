@@ -24,14 +24,14 @@ class PruneRaceTest : public PruneFixture {
       if (report.scanned_count == file_count && interfere) std::exchange(interfere, nullptr)();
     };
     options.directory = get_cache(1);
-    wait_for_open_file_count(0);
+    cluster_->wait_for_open_file_count(0);
     prune::PruneReport report = REQUIRE(prune::Pruner(options, observer).run_pass());
     EXPECT_FALSE(interfere);
     return report;
   }
 
   void prune_on_all_hosts(const std::vector<std::string>& options) {
-    wait_for_open_file_count(0);
+    cluster_->wait_for_open_file_count(0);
     std::vector<std::unique_ptr<ChildProcess>> pruners;
     for (int host_index = 0; host_index < cluster_->get_host_count(); ++host_index) {
       pruners.push_back(spawn_poolfs(make_command(options, host_index)));
@@ -374,7 +374,7 @@ TEST_P(PruneRaceTest, RetriesAFileWhoseCloseIsPublishedLate) {
   create_file("open", 1, 2h);
   create_file("closed", 1, 1h);
   FileDescriptor file(open((get_cache() / "open").c_str(), O_WRONLY | O_CLOEXEC));
-  wait_for_open_file_count(1);
+  cluster_->wait_for_open_file_count(1);
   std::vector<std::string> removed_paths;
   prune::PruneObserver observer;
   observer.report_removal = [&](const prune::CacheFile& removed_file) {
@@ -408,7 +408,7 @@ TEST_P(PruneRaceTest, SimultaneousPrunersEvictWhatOneWould) {
 TEST_P(PruneRaceTest, KilledPrunerLeavesWorkForNextOne) {
   start_cache();
   create_objects(1500, 4096);
-  wait_for_open_file_count(0);
+  cluster_->wait_for_open_file_count(0);
   for (const int removed_index : {0, 701}) {
     const auto pruner = spawn_poolfs(make_command({"--max-size", "400k", "--jobs", "1"}, 0));
     ASSERT_TRUE(
@@ -427,7 +427,7 @@ TEST_P(PruneRaceTest, WatchEnforcesMaxSizeOnNewFiles) {
       spawn_poolfs(make_command({"--max-size", "8k", "--watch", "--interval", "10ms"}, 1));
   for (int index = 0; index < 6; ++index) {
     write_file(get_cache() / std::to_string(index), "content");
-    wait_for_open_file_count(0);
+    cluster_->wait_for_open_file_count(0);
     if (index < 2) continue;
     ASSERT_TRUE(wait_until([&] { return !fs::exists(get_cache() / std::to_string(index - 2)); }));
   }

@@ -130,7 +130,7 @@ TEST_P(ControlTest, OtherAttributesAreUnsupportedAndDoNotDisableControl) {
 TEST_P(ControlTest, UserPrunesBelowDirectoryThatOnlyRootMayWrite) {
   start_cache({.size = "32M", .extra_arguments = {"--mount-option=--allow-other"}});
   create_objects(70, 256 << 10);
-  wait_for_open_file_count(0);
+  cluster_->wait_for_open_file_count(0);
   run_shell_checked(R"(
       cd "$1"
       chmod 755 .
@@ -146,7 +146,7 @@ TEST_P(ControlTest, PruneKeepsFileWithSomethingMountedOnIt) {
   create_file("../outside", 1, 1h);
   create_file("mount point", 1, 1h);
   create_file("file", 1, 1h);
-  wait_for_open_file_count(0);
+  cluster_->wait_for_open_file_count(0);
   run_shell_checked(R"(
       unshare --mount bash -ec 'mount --bind "$1/../outside" "$1/mount point"
                                 "$2" prune "$1" --max-age 0' bash "$1" "$2")",

@@ -82,7 +82,7 @@ TEST_P(PruneUseTest, OpenFileIsKept) {
   start_cache();
   create_objects(3, 4096);
   const FileDescriptor file(open((get_cache() / "d0/0").c_str(), O_WRONLY | O_CLOEXEC));
-  wait_for_open_file_count(1);
+  cluster_->wait_for_open_file_count(1);
   const ProcessResult result = run_poolfs(make_command({"--max-size", "0"}, 1));
   EXPECT_THAT(result.standard_error, testing::HasSubstr("the remaining files are open"));
   EXPECT_EQ(list_files(), Names{"d0/0"});

@@ -87,19 +87,9 @@ class PruneFixture : public MountTest {
     return options;
   }
 
-  // A pruner keeps open files. The kernel reports a close after close(2) has returned, and a remote
-  // host publishes it with its next heartbeat.
-  void wait_for_open_file_count(uint64_t expected_count) const {
-    ASSERT_TRUE(wait_until([&] {
-      const PoolStatus status = REQUIRE(read_pool_status(pool_context_->pool));
-      uint64_t count = 0;
-      for (const HostStatus& host : status.hosts) count += host.open_file_count;
-      return count == expected_count;
-    }));
-  }
-
+  // A pruner keeps open files.
   ProcessResult run_pruner(std::vector<std::string> options, int host_index = 1) const {
-    wait_for_open_file_count(0);
+    cluster_->wait_for_open_file_count(0);
     return run_poolfs(make_command(std::move(options), host_index));
   }
 

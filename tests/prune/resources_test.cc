@@ -115,7 +115,7 @@ TEST_P(PruneResourceTest, OutdatedBackgroundScanDoesNotEndThePass) {
   REQUIRE(pruner.prefetch_scan());
   ASSERT_TRUE(wait_until([&] { return has_scanned.load(); }));
   create_objects(50, 256 << 10);
-  wait_for_open_file_count(0);
+  cluster_->wait_for_open_file_count(0);
   EXPECT_EQ(REQUIRE(pruner.run_pass()).unmet_target, "");
   expect_free_percent(&SpaceUsage::data_blocks, 40);
 }

@@ -132,7 +132,7 @@ TEST_P(PruneTest, DoesNotEnterOtherMounts) {
   create_file("../outside/file", 1, 1h);
   create_file("file", 1, 1h);
   fs::create_directory(get_cache() / "mount_point");
-  wait_for_open_file_count(0);
+  cluster_->wait_for_open_file_count(0);
   run_shell_checked(R"(
       unshare --mount bash -ec 'mount --bind "$1/../outside" "$1/mount_point"
                                 "$2" prune "$1/" --max-age 0' bash "$1" "$2")",
@@ -158,7 +158,7 @@ TEST_P(PruneTest, ReportsFilesThatUserMayNotRemoveAndContinues) {
   start_cache({.extra_arguments = {"--mount-option=--allow-other"}});
   create_file("protected/file", 1, 3h);
   create_file("public/file", 1, 2h);
-  wait_for_open_file_count(0);
+  cluster_->wait_for_open_file_count(0);
   const ProcessResult result = run_shell(R"(
       cd "$1"
       chmod 755 . protected

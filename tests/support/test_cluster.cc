@@ -9,6 +9,8 @@
 #include <stdexcept>
 
 #include "frontend/run/server/call_counts.h"
+#include "poolfs/admin.h"
+#include "support/result_assertions.h"
 #include "support/system_calls.h"
 #include "support/test_pool.h"
 #include "tools/cluster/cluster.h"
@@ -132,6 +134,20 @@ std::string TestCluster::get_pool_location() const {
 
 pid_t TestCluster::get_host_pid(int host_index) const {
   return read_pid(get_mount(host_index) += ".pid");
+}
+
+void TestCluster::wait_for_open_file_count(uint64_t expected_count) const {
+  const std::shared_ptr<Pool> pool = REQUIRE(open_pool(get_pool_location()));
+  uint64_t count = 0;
+  const auto has_expected_count = [&] {
+    const PoolStatus status = REQUIRE(read_pool_status(pool));
+    count = 0;
+    for (const HostStatus& host : status.hosts) count += host.open_file_count;
+    return count == expected_count;
+  };
+  if (!wait_until(has_expected_count)) {
+    throw std::runtime_error(fmt::format("{} files are open, expected {}", count, expected_count));
+  }
 }
 
 uint64_t TestCluster::count_emulated_calls(int host_index) const {

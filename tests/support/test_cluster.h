@@ -58,6 +58,9 @@ class TestCluster {
   pid_t get_server_pid() const;
   // The calls that `poolfs run` has served without FUSE since the host started.
   uint64_t count_emulated_calls(int host_index) const;
+  // Waits until all hosts together hold `expected_count` files open in the pool. The kernel sends
+  // RELEASE after close(2) has returned, and a remote host publishes it with its next heartbeat.
+  void wait_for_open_file_count(uint64_t expected_count) const;
 
   // These return once the state has changed. A paused host blocks every access to its mount.
   void pause_host(int host_index) const;

@@ -212,6 +212,7 @@ TEST_P(MappedSpaceTest, StoreFailsAtItsFaultIfNoRecordIsFree) {
 TEST_P(MappedSpaceTest, HolesThatWereCachedBeforeTheWritableOpenLoseNoStore) {
   if (!check_shared_mapping_support(first_)) return;
   create_sparse_file(kFileSize);
+  cluster_->wait_for_open_file_count(0);  // Beside an O_RDWR handle, a load reserves a block.
   const Mapping reader(open_file(first_ / "file", O_RDONLY), kFileSize, PROT_READ, MAP_SHARED);
   ASSERT_EQ(reader.get_content().find_first_not_of('\0'), std::string_view::npos);
   fill_pool();

@@ -68,6 +68,7 @@ TEST_P(FileHandleTest, HandleOfARemovedFileIsStale) {
   for (const auto& [remover, prefix] : {std::pair{first_, "local"}, {second_, "remote"}}) {
     auto handles = create_files(first_, prefix);
     for (const auto& [name, handle] : handles) remove(remover / name);
+    cluster_->wait_for_open_file_count(0);
     evict_kernel_inodes(first_);
     reclaim_orphans(remover);
     create_files(first_, std::string("after-") + prefix);

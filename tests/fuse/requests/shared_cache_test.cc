@@ -64,6 +64,7 @@ TEST_P(SharedCacheTest, ReplacedStatisticsFileIsAlwaysReadableOnANearlyFullPool)
     while (write(filler.get(), content.data(), size) > 0) continue;
     ASSERT_EQ(errno, ENOSPC);
   }
+  cluster_->wait_for_open_file_count(1);
   remove(first_ / "reserve");
   expect_readers_always_succeed();
 }
