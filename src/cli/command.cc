@@ -102,10 +102,7 @@ CLI::Option* add_token_option(CLI::App& command, PoolOptions& options) {
 }
 
 void add_pool_arguments(CLI::App& command, PoolArguments& arguments) {
-  command
-      .add_option("POOL", arguments.location,
-                  "Pool file, DAX device or tcp://HOST:PORT[,HOST:PORT...]")
-      ->required();
+  command.add_option("POOL", arguments.location, "Pool file, DAX device or tcp:// URL")->required();
   add_token_option(command, arguments.options);
 }
 
@@ -119,10 +116,9 @@ void add_pool_option(CLI::App& command, PoolArguments& arguments) {
 }
 
 void add_reconnect_timeout_option(CLI::App& command, PoolOptions& options) {
-  add_parsed_option(command, "--reconnect-timeout", options.reconnect_timeout,
-                    parse_reconnect_timeout,
-                    "Fail calls with EIO once a memory server has been unreachable for this long, "
-                    "until it is back. With \"never\", calls wait indefinitely")
+  add_parsed_option(
+      command, "--reconnect-timeout", options.reconnect_timeout, parse_reconnect_timeout,
+      "How long calls wait for an unreachable server before they fail with EIO, or \"never\"")
       ->type_name("DURATION")
       ->default_str(fmt::format("{}s", kDefaultReconnectTimeout.count()));
 }

@@ -81,9 +81,9 @@ void add_access_options(CLI::App& command, AccessOptions& options) {
 }
 
 void add_content_cache_option(CLI::App& command, uint64_t& size) {
-  add_size_option(command, "--content-cache", size,
-                  "Memory for copies of cache entries from a memory server, rounded down to a "
-                  "power of two, and at least 32M");
+  add_size_option(
+      command, "--content-cache", size,
+      "Memory for a remote pool's cache entries: at least 32M, rounded down to a power of two");
 }
 
 }  // namespace poolfs

@@ -68,8 +68,7 @@ Result<void> check_pool_survives_logout(const std::filesystem::path& path) {
 }
 
 void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
-  add_size_option(command, "--size", options.size,
-                  "Size of the pool file, such as 8G; a DAX device has its own");
+  add_size_option(command, "--size", options.size, "Total size, except for a DAX device");
   const auto store_partition_count = [&options](const std::string& text) {
     options.partition_count =
         text == "auto" ? 0 : parse_count_argument("--partitions", text, {2, kMaxPartitionCount});
@@ -77,9 +76,8 @@ void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
   command
       .add_option_function<std::string>(
           "--partitions", store_partition_count,
-          "Divide everything into N partitions; --size is their total. With `serve "
-          "--machines`, the default is `auto`: that of the existing pool, or else twice the "
-          "machines, up to 64")
+          "Number of partitions. `serve --machines` defaults to `auto`: the existing pool's, or "
+          "twice the machines, up to 64")
       ->type_name("N");
   command
       .add_flag("--random-placement", options.places_inodes_at_random,
@@ -89,7 +87,7 @@ void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
       command
           .add_option_function<std::string>(
               "--base", [&options](const std::string& path) { options.base_directory = path; },
-              "Directory whose content becomes the base image")
+              "Directory that becomes the base image")
           ->check(CLI::Validator(CLI::ExistingDirectory).description(""))
           ->type_name("DIR");
   command
@@ -103,18 +101,18 @@ void add_mkfs_options(CLI::App& command, MakePoolOptions& options) {
                       "Time without a heartbeat after which a host is expired");
   command.add_flag_callback(
       "--no-checksums", [&options] { options.has_checksums = false; },
-      "Store no checksums of records and file data, so that a flipped bit goes unnoticed");
+      "Store no checksums, so that a flipped bit goes unnoticed");
   command.add_flag("--force", options.should_overwrite,
                    "Overwrite an existing pool or other data, unless it is in use");
   add_capacity_option(command, "--max-entries", options.max_entries,
                       "Inodes plus names outside the base image, such as 20M; a file takes two");
   add_capacity_option(command, "--max-hosts", options.max_hosts, "Mounts that can join at once");
   add_capacity_option(command, "--records", options.record_count,
-                      "Size of the record heap; by default it follows from --max-entries");
+                      "Record heap size (default: from --max-entries)");
   add_capacity_option(command, "--word-lines", options.word_line_count,
-                      "Size of the word heap; by default it follows from --max-entries");
+                      "Word heap size (default: from --max-entries)");
   add_capacity_option(command, "--listing-pages", options.listing_page_count,
-                      "Size of the listing heap; by default it follows from --max-entries");
+                      "Listing heap size (default: from --max-entries)");
 }
 
 Result<void> run_mkfs(const std::filesystem::path& path, MakePoolOptions options) {

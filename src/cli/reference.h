@@ -17,6 +17,7 @@ struct OptionReference {
   std::vector<std::string> choices;
 
   std::string get_usage() const { return value.empty() ? name : name + " " + value; }
+  bool operator==(const OptionReference&) const = default;
 };
 
 struct CommandReference {

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <iterator>
 #include <map>
 #include <span>
 
@@ -9,8 +11,9 @@ namespace poolfs {
 namespace {
 
 constexpr const char* kConventions =
-    "POOL is a pool file, a DAX device or tcp://HOST:PORT, with one more ,HOST:PORT for each "
-    "further server of a partitioned pool. A SIZE has an optional unit K, M, G or "
+    "POOL is a pool file, a DAX device, tcp://HOST:PORT for one server, or tcp://HOST+HOST+HOST "
+    "for the machines of a replicated pool. Commas separate the servers of a partitioned pool with "
+    "one copy. A SIZE has an optional unit K, M, G or "
     "T, each a power of 1024, as in 8G, 8g or 1.5GiB. A DURATION has an optional unit ms, s, m, h, "
     "d or w, and is in seconds without one. The targets of prune require a unit. A count N is "
     "decimal, with an optional unit k or M, each a power of 1000.\n"
@@ -52,6 +55,54 @@ std::string escape_roff(const std::string& text) {
 
 std::string escape_table_cell(const std::string& text) {
   return replace_characters(text, {{'|', "\\|"}, {'\n', " "}});
+}
+
+std::string format_option_table(const std::vector<OptionReference>& options) {
+  if (options.empty()) return "";
+  std::string table = "| Argument | Meaning |\n|---|---|\n";
+  for (const OptionReference& option : options) {
+    table += fmt::format("| `{}` | {} |\n", escape_table_cell(option.get_usage()),
+                         escape_table_cell(option.description));
+  }
+  return table + "\n";
+}
+
+// Returns the options that several commands define identically, sorted by name.
+// Only the first such definition of each name is returned, so that a name identifies it.
+std::vector<OptionReference> find_shared_options(std::span<const CommandReference> commands) {
+  std::vector<OptionReference> all_options;
+  for (const CommandReference& command : commands) {
+    std::ranges::copy(command.options, std::back_inserter(all_options));
+  }
+  std::vector<OptionReference> shared_options;
+  for (const OptionReference& option : all_options) {
+    const bool is_shareable = option.name.starts_with('-') || option.name == "POOL";
+    if (is_shareable && std::ranges::count(all_options, option) > 1 &&
+        std::ranges::count(shared_options, option.name, &OptionReference::name) == 0) {
+      shared_options.push_back(option);
+    }
+  }
+  std::ranges::sort(shared_options, {}, &OptionReference::name);
+  return shared_options;
+}
+
+// Returns the table of the command's own options, and the names of its shared ones.
+std::string format_command_options(const CommandReference& command,
+                                   const std::vector<OptionReference>& shared_options) {
+  std::vector<OptionReference> own_options;
+  std::vector<std::string> shared_names;
+  for (const OptionReference& option : command.options) {
+    if (std::ranges::count(shared_options, option) == 0) {
+      own_options.push_back(option);
+    } else if (option.name.starts_with('-')) {
+      shared_names.push_back(option.name);
+    }
+  }
+  std::string text = format_option_table(own_options);
+  if (!shared_names.empty()) {
+    text += fmt::format("[Shared](#shared-arguments): `{}`.\n\n", fmt::join(shared_names, "`, `"));
+  }
+  return text;
 }
 
 }  // namespace
@@ -98,20 +149,20 @@ std::string format_man_page(const std::vector<CommandReference>& commands) {
 }
 
 std::string format_markdown(const std::vector<CommandReference>& commands) {
+  const std::vector<OptionReference> shared_options = find_shared_options(commands);
   std::string page = fmt::format(
-      "# Command reference\n\n<!-- `./dev docs` generates this file from src/cli. -->\n\n{}",
+      "# Command reference\n\n<!-- `./dev docs` generates this file from src/cli. -->\n\n{}\n",
       kConventions);
-  for (const CommandReference& command : std::span(commands).subspan(1)) {
-    page += fmt::format("\n## {}\n\n`{}`\n\n{}.\n\n", command.name, command.synopsis,
-                        command.description);
-    if (!command.options.empty()) page += "| Argument | Meaning |\n|---|---|\n";
-    for (const OptionReference& option : command.options) {
-      page += fmt::format("| `{}` | {} |\n", escape_table_cell(option.get_usage()),
-                          escape_table_cell(option.description));
-    }
-    page += fmt::format("{}```sh\n{}\n```\n", command.options.empty() ? "" : "\n",
-                        fmt::join(command.examples, "\n"));
+  for (const CommandReference& command : commands) {
+    // A group's section would only repeat its subcommands.
+    if (!command.subcommand_names.empty()) continue;
+    page +=
+        fmt::format("## {}\n\n`{}`\n\n{}.\n\n{}```sh\n{}\n```\n\n", command.name, command.synopsis,
+                    command.description, format_command_options(command, shared_options),
+                    fmt::join(command.examples, "\n"));
   }
+  page += "## Shared arguments\n\n" + format_option_table(shared_options);
+  page.pop_back();
   return page;
 }
 

@@ -112,22 +112,15 @@ void add_load_options(CLI::App& command, BenchArguments& arguments) {
   bench::Workload& workload = arguments.workload;
   add_duration_option(command, "--duration", workload.duration, "Length of the measurement");
   command
-      .add_option("--pattern", workload.pattern,
-                  "System calls and cache layout: the fewest that a cache needs, those of ccache's "
-                  "remote storage, or those of Bazel's disk cache")
+      .add_option("--pattern", workload.pattern, "Whose system calls and cache layout to imitate")
       ->check(CLI::IsMember(bench::list_pattern_names()))
       ->capture_default_str();
-  CLI::Option* rate =
-      command
-          .add_option("--rate", workload.rate,
-                      "Open loop: operations per second in total, timed from their scheduled "
-                      "start. Without it, each client runs as fast as it can")
-          ->check(CLI::Range(0.001, 1e7));
-  command
-      .add_flag("--peak", arguments.is_peak,
-                "--rate 20000: with the default mix, 4,000 creates, 1,500 renames, 10,000 hits "
-                "and 6,000 misses per second")
-      ->excludes(rate);
+  CLI::Option* rate = command
+                          .add_option("--rate", workload.rate,
+                                      "Run an open loop of this many operations per second, timed "
+                                      "from their scheduled start")
+                          ->check(CLI::Range(0.001, 1e7));
+  command.add_flag("--peak", arguments.is_peak, "The same as --rate 20000")->excludes(rate);
   add_duration_option(
       command, "--backlog-timeout", workload.backlog_timeout,
       "Open loop: drop the operations that have not started this long after --duration");
@@ -175,10 +168,9 @@ void add_machine_options(CLI::App& command, BenchArguments& arguments) {
         "--machine", text.substr(0, separator), {0, workload.machine_count - 1}));
   };
   command
-      .add_option_function<std::string>(
-          "--machine", store_machine,
-          "Run as machine INDEX, from 0, of COUNT, with that share of the rate and the working "
-          "set. The machines fetch each other's objects, and remove none")
+      .add_option_function<std::string>("--machine", store_machine,
+                                        "Run one machine's share of the workload, counting from 0. "
+                                        "The machines fetch each other's objects, and remove none")
       ->type_name("INDEX/COUNT");
   command
       .add_option("--start-at", workload.start_unix_time,
@@ -193,9 +185,9 @@ void add_machine_options(CLI::App& command, BenchArguments& arguments) {
           ->type_name("FILE")
           ->excludes(setup_only);
   command
-      .add_flag("--merge", arguments.should_merge,
-                "Run nothing, and report all machines together. Each DIR is a file of --output, "
-                "and --faulty takes indices of machines")
+      .add_flag(
+          "--merge", arguments.should_merge,
+          "Only report on the --output files given as DIR. --faulty then takes indices of machines")
       ->excludes(setup_only, output);
 }
 
@@ -227,14 +219,14 @@ void add_cache_options(CLI::App& command, bench::Workload& workload) {
   command.add_flag("--prefill", workload.should_prefill, "Write the working set before measuring");
   command.add_flag("--keep", workload.should_keep_objects, "Do not remove the objects at the end");
   command.add_flag("--external-eviction", workload.has_external_eviction,
-                   "Never evict, and accept missing objects, because a program such as prune runs");
+                   "Never evict, and accept missing objects");
 }
 
 void add_check_options(CLI::App& command, bench::Workload& workload) {
   command
-      .add_option("--faulty", workload.faulty_directories,
-                  "Index, from 0, of a DIR that will be killed or paused. It is left out of the "
-                  "total, and only its wrong answers fail the run")
+      .add_option(
+          "--faulty", workload.faulty_directories,
+          "Index, from 0, of a DIR that will be killed or paused. Only its wrong answers count")
       ->type_name("INDEX")
       ->allow_extra_args(false)
       ->delimiter(',');
@@ -262,10 +254,10 @@ void add_build_options(CLI::App& command, BenchArguments& arguments) {
                                               "--stall-timeout",
                                               "--external-eviction"};
   const std::vector<CLI::Option*> options = command.get_options();
-  CLI::Option* builds = command.add_flag(
-      "--builds", arguments.should_run_builds,
-      "Build each commit of a project through all URLs at once, as Bazel would, and report the "
-      "time of a whole build. The defaults become --sizes build and --clients 8");
+  CLI::Option* builds =
+      command.add_flag("--builds", arguments.should_run_builds,
+                       "Time whole builds through all URLs at once, as Bazel would run them. The "
+                       "defaults become --sizes build and --clients 8");
   add_count_option(command, "--actions", arguments.workload.build_action_count, {1, 1'000'000},
                    "Actions of one build")
       ->needs(builds);
@@ -289,9 +281,8 @@ void define_bench(CLI::App& program) {
       "poolfs bench http://host{0..7}:7470/cache --builds --rate 11000");
   command
       .add_option("DIR", arguments->workload.directories,
-                  "The same directory as each host sees it, such as the mount points of one pool. "
-                  "Or an http:// URL, or comma-separated URLs over which the names are hashed. Or "
-                  "grpc://HOST:PORT/INSTANCE, from which nothing is removed")
+                  "One directory as each host sees it, comma-separated http:// URLs over which "
+                  "names are hashed, or grpc://HOST:PORT/INSTANCE, from which nothing is removed")
       ->required();
   command
       .add_option("--http-token-file", arguments->token_file, "File with the URLs' Bearer token")

@@ -144,12 +144,11 @@ void define_cache(CLI::App& program) {
   CLI::App& cache = add_command(program, "cache", "Manage cache trees", example);
   cache.require_subcommand(1);
   auto arguments = std::make_shared<CreateArguments>();
-  CLI::App& create = add_command(
-      cache, "create",
-      "Make a directory and its subdirectories a cache tree, for as long as they exist. A file "
-      "that is renamed to a cache entry in one of them becomes immutable, so hosts can cache its "
-      "content",
-      example);
+  CLI::App& create =
+      add_command(cache, "create",
+                  "Permanently make a directory a cache tree. A file that is renamed "
+                  "to a cache entry there becomes immutable",
+                  example);
   create
       .add_option("DIR", arguments->paths,
                   "A directory on a poolfs mount, or with --pool a path from the root of the pool. "
@@ -163,14 +162,12 @@ void define_cache(CLI::App& program) {
   create
       .add_option_function<std::string>("--max-size", store_max_size,
                                         "Set the tree's budget: a size, a share of the pool such "
-                                        "as 100%, or none. The hosts then evict its "
-                                        "least recently used entries while it exceeds the budget, "
-                                        "or while the pool is over 90% full")
+                                        "as 100%, or none. Hosts evict the least recently used "
+                                        "entries above it, or while the pool is over 90% full")
       ->type_name("SIZE");
   create.add_flag(
       "--independent", arguments->options.is_independent,
-      "Declare every file below DIR a cache entry, whatever its name: each may be evicted "
-      "by itself, and a rename makes it immutable. This cannot be undone");
+      "Declare every file below DIR a cache entry, whatever its name. This cannot be undone");
   set_action(create, [arguments]() -> Result<int> {
     if (!arguments->pool.location.empty()) {
       TRY(create_trees_in_pool(*arguments));

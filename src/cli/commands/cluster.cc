@@ -87,8 +87,7 @@ Result<int> start_cluster(UpArguments& arguments) {
 }
 
 void add_directory_argument(CLI::App& command, std::string& directory) {
-  command.add_option("DIR", directory, "Directory for the pool, mount points, pid files and logs")
-      ->required();
+  command.add_option("DIR", directory, "The cluster's directory")->required();
 }
 
 void define_up(CLI::App& parent) {

@@ -82,8 +82,7 @@ void define_go_cache(CLI::App& program) {
                   "(default: $XDG_CACHE_HOME or ~/.cache, and $GOCACHE if that is not writable)")
       ->type_name("DIR");
   add_size_option(command, "--max-local-size", arguments->max_local_size,
-                  "Above this size, each command ends by removing the least recently used local "
-                  "copies that no running command uses");
+                  "Remove the least recently used idle local copies above this size");
   add_duration_option(
       command, "--timeout", arguments->timeout,
       "Continue without the shared cache once the listener is silent for this time");

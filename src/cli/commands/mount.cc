@@ -137,10 +137,9 @@ void define_mount(CLI::App& program) {
                    "Refuse to follow the mount's symbolic links");
   add_content_cache_option(command, arguments->daemon.content_cache_size);
   command
-      .add_option(
-          "--fuse-transport", arguments->transport,
-          "How the kernel delivers requests: /dev/fuse (dev), io_uring (uring), or io_uring "
-          "where it is enabled (auto)")
+      .add_option("--fuse-transport", arguments->transport,
+                  "How the kernel delivers requests. auto uses io_uring where it is enabled, and "
+                  "otherwise /dev/fuse")
       ->check(CLI::IsMember(fuse::get_transport_choices()))
       ->capture_default_str();
   command

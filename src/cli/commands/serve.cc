@@ -246,10 +246,8 @@ CLI::Option* add_listen_options(CLI::App& command, ServerOptions& options) {
   command
       .add_option_function<std::vector<std::string>>(
           "--token-file", store_token_files,
-          "File with the secret that clients must know. Without it, the server listens only "
-          "on loopback, and admits only root and the owner of the pool. Give it twice during a "
-          "rotation, "
-          "to admit both tokens")
+          "File with the secret that clients must know. Required for any address but loopback. "
+          "Give it twice during a rotation")
       ->type_name("FILE")
       ->expected(1)
       ->take_all()
@@ -313,12 +311,12 @@ void add_replication_options(CLI::App& command, ServeArguments& arguments, CLI::
   add_duration_option(command, "--failover-timeout", options.failover_timeout,
                       "Silence after which a replica continues without its peer");
   add_size_option(command, "--copy-window", options.copy_window_size,
-                  "Bytes that a catch-up sends per round trip, divided among the members of a "
-                  "machine. More is faster, and delays other traffic");
+                  "Bytes that a machine's catch-ups send per round trip. More is faster, and "
+                  "delays other traffic");
   command
       .add_option("--busy-rate", options.busy_batch_rate,
-                  "Requests per second, divided among the members of a machine, above which a "
-                  "primary saves packets and adds a round trip. 0 disables that")
+                  "A machine's requests per second above which its primaries save packets and add "
+                  "a round trip. 0 disables that")
       ->check(CLI::Range(0, 1'000'000'000))
       ->capture_default_str();
 

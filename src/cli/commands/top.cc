@@ -163,7 +163,7 @@ void define_top(CLI::App& program) {
       program, "top", "Show the requests, bytes, latency and errors by server, host and cache tree",
       "poolfs top /dev/shm/pool\npoolfs top /dev/shm/pool --once --sort p99");
   add_pool_arguments(command, arguments->pool);
-  command.add_flag("--json", arguments->is_json, "Print one JSON object per report, with all rows");
+  command.add_flag("--json", arguments->is_json, "Print all rows as JSON");
   CLI::Option* once = command.add_flag("--once", arguments->is_single_report,
                                        "Print one report, even on a terminal");
   command
