@@ -71,7 +71,7 @@ heartbeat. `journal/cache/last-use.md` has the main job's figures for both chang
 
 ## Rules and bounds in full
 
-The manual had these details at 3dff1cef, and now has a summary.
+The manual had these details at 3dff1cef, and now has a summary. Commit e555df46 recorded the measured bounds.
 
 ### Pool time
 

@@ -81,7 +81,7 @@ These power losses drop what was not synchronized, but tear no block.
 
 ## The published comparison with version 1.2
 
-The manual had these details at 3dff1cef, and now has a summary.
+The manual had these details at 3dff1cef, and now has a summary. Commit 514c5d77 recorded the table.
 
 On one 32-core AMD EPYC machine over loopback, with one core for each server in the first three rows:
 

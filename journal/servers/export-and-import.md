@@ -48,7 +48,7 @@ kept none. Each thread that found the pool full evicted 32 entries or more; [tha
 
 ## What is copied, and the speed of version 1.1
 
-The manual had these details at 3dff1cef, and now has a summary.
+The manual had these details at 3dff1cef, and now has a summary. Commit a0f333c7 recorded the times.
 
 ### What is copied
 

@@ -154,7 +154,7 @@ Each kind of run was made once, and not three times.
 
 ## The published cost of version 1.2
 
-The manual had these details at 3dff1cef, and now has a summary.
+The manual had these details at 3dff1cef, and now has a summary. Commit 1b946112 recorded the ratios on one machine, and 327742b2 those on separate machines.
 
 ### Cost
 
