@@ -38,8 +38,9 @@ def inject_faults(killed_pid: int, paused_pid: int) -> None:
 class Experiment:
     systems: list[str]
     bench_options: list[str]
-    is_peak: bool = False  # 48 hosts on a full pool, or else 8.
+    is_peak: bool = False  # 48 hosts, or else 8.
     has_faults: bool = False
+    fills_pool: bool = False  # A tree with a budget evicts by itself, and the clients do not.
 
 
 def add_baselines(system: str, *commits: str) -> list[str]:
@@ -61,22 +62,23 @@ EXPERIMENTS = {
         "poolfs-tcp-dev-pinned", "poolfs-tcp-uring-pinned",
         *add_baselines("poolfs-tcp-http", RELEASED_COMMIT),
         *add_baselines("poolfs-replicated-http", RELEASED_COMMIT), "nginx"], CLOSED_LOOP_OPTIONS),
-    "saturated": Experiment(HTTP_SYSTEMS, [*CLOSED_LOOP_OPTIONS, "--clients=16"]),
+    "saturated": Experiment(HTTP_SYSTEMS, [*CLOSED_LOOP_OPTIONS, "--clients=16"], fills_pool=True),
     "builds": Experiment(HTTP_SYSTEMS, ["--builds", "--rate=11000", "--duration=6s"]),
     "peak": Experiment(["poolfs-dev", "poolfs-dev-pinned", "poolfs-uring-pinned", "floor-uring",
-                        "poolfs-http", "tmpfs"], PEAK_OPTIONS, is_peak=True),
+                        "poolfs-http", "tmpfs"], PEAK_OPTIONS, is_peak=True, fills_pool=True),
     "faults": Experiment(["poolfs-uring-pinned", "poolfs-http"], PEAK_OPTIONS, is_peak=True,
-                         has_faults=True),
+                         has_faults=True, fills_pool=True),
 }
 
 
 def list_bench_options(experiment: Experiment, mounts: Mounts) -> list[str]:
-    if not experiment.is_peak:
-        return experiment.bench_options
-    size = shutil.disk_usage(mounts.directories[0]).total if mounts.has_own_capacity else 7 << 30
-    options = [*experiment.bench_options, f"--working-set={int(size * WORKING_SET_SHARE)}"]
-    if mounts.has_budget:
-        options.append("--external-eviction")
+    options = list(experiment.bench_options)
+    if experiment.fills_pool:
+        size = (shutil.disk_usage(mounts.directories[0]).total if mounts.has_own_capacity
+                else (7 if experiment.is_peak else 2) << 30)
+        options.append(f"--working-set={int(size * WORKING_SET_SHARE)}")
+        if mounts.has_budget:
+            options.append("--external-eviction")
     if experiment.has_faults:
         options.append("--faulty=0,1")
     return options
