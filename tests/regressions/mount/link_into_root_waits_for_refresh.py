@@ -6,15 +6,12 @@ same host. The bug needs fs.protected_hardlinks = 1.
 import contextlib
 import glob
 import os
-import re
 import time
-import urllib.request
 
 from harness.files import read_file, write_file
+from harness.hidden_directory import drop_hidden_directory
 from harness.mount_cluster import run_test
-from harness.mounts import drop_unused_entries
 from harness.network import find_free_port
-from harness.waiting import wait_or_fail
 
 
 def is_waiting_for_directory_lock(pid):
@@ -27,24 +24,12 @@ def is_waiting_for_directory_lock(pid):
     return False
 
 
-def has_handled_forget(metrics_address):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{metrics_address}/metrics", timeout=20) as response:
-        return re.search(rb'_count{operation="(batch_)?forget"} [1-9]', response.read())
-
-
 def test_link(cluster, is_control):
     [first] = cluster.start_hosts(1, mount_options=["--allow-other"])
-    metrics_address = f"127.0.0.1:{find_free_port()}"
-    second = cluster.add_host(["--allow-other", "--metrics-listen", metrics_address])
+    metrics_port = find_free_port()
+    second = cluster.add_host(["--allow-other", f"--metrics-listen=127.0.0.1:{metrics_port}"])
     os.statvfs(second)  # Returns once the daemon has looked up its hidden directory.
-
-    # The daemon learns of the dropped entry by an asynchronous FORGET.
-    def try_drop_hidden_directory():
-        drop_unused_entries(second)
-        return has_handled_forget(metrics_address)
-
-    wait_or_fail(try_drop_hidden_directory, 30, "the FORGET of the hidden directory")
+    drop_hidden_directory(second, metrics_port)
     os.chmod(first, 0o777)
     write_file(f"{first}/file", b"x")
     os.open(f"{second}/file", os.O_PATH)
