@@ -79,6 +79,5 @@ CI runs nearly all regression scripts only on the machine's own kernel.
 
 ## Unexplained
 
-- `cache/racing_uploads_evict_half_of_full_pool` failed once at a load average of 250: 1,107 of 1,660 entries remained.
 - In one of about 35 silent failovers, one request of a healthy gateway had not returned after 13 s. That was before writes [released their writers](../servers/writers-during-failover.md), and there is no stack.
 - One of four remote daemons unmounted by itself 5 s after its start, as it does after SIGTERM, in one run of `cache/saturated_hosts_miss_budget`. Other tests ran outside namespaces on that machine, so a signal to a reused process ID is possible.

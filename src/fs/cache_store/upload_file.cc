@@ -78,11 +78,16 @@ Result<std::optional<File>> UploadFile::open_shared_file(InodeNumber inode) cons
   return file;
 }
 
-Result<std::optional<File>> UploadFile::open_published_file() const {
+Result<std::optional<File>> UploadFile::open_published_file(std::span<const std::byte> next_data) {
   const std::optional<Attributes> object = TRY(access_.find_object());
-  if (!object || !object->is_immutable || object->size != declared_size_.value_or(object->size))
+  if (!object || !object->is_immutable || object->size != declared_size_.value_or(object->size) ||
+      (file_ && object->inode == file_->get_initial_attributes().inode)) {
     return std::nullopt;
-  return open_shared_file(object->inode);
+  }
+  std::optional<File> file = TRY(open_shared_file(object->inode));
+  if (!file || !TRY(append_or_compare(*file, size_, next_data)) || !TRY(copy_prefix(*file)))
+    return std::nullopt;
+  return file;
 }
 
 File UploadFile::make_lock_handle(uint64_t key) const {
@@ -106,7 +111,7 @@ Result<std::optional<File>> UploadFile::open_announced_file(uint64_t key) const 
 Result<File> UploadFile::open_or_announce_file(std::span<const std::byte> next_data) {
   const bool is_first_file = !file_;
   if (is_first_file) {
-    if (auto file = TRY(open_published_file())) return std::move(*file);
+    if (auto file = TRY(open_published_file(next_data))) return std::move(*file);
   }
   File new_file = TRY(create_file());
   const uint64_t key = compute_key(next_data);
@@ -114,15 +119,15 @@ Result<File> UploadFile::open_or_announce_file(std::span<const std::byte> next_d
   const FileLock lock =
       make_announcement(key, LockType::kExclusive, new_file.get_initial_attributes().inode);
   const Result<void> result = lock_handle.set_lock(access_.caller, lock, /*should_wait=*/false);
-  if (result) {
-    announcements_.push_back(std::move(lock_handle));
-    return new_file;
+  if (!result && is_temporary(result.error())) return tl::make_unexpected(result.error());
+  std::optional<File> file = result ? std::nullopt : TRY(open_announced_file(key));
+  // An announcer that has finished has published its file before it released the lock.
+  if (!is_first_file || (!result && !file)) {
+    if (auto published_file = TRY(open_published_file(next_data))) file = std::move(published_file);
   }
-  if (is_temporary(result.error())) return tl::make_unexpected(result.error());
-  std::optional<File> file = TRY(open_announced_file(key));
-  // The announcer may have finished since set_lock().
-  if (!file && is_first_file) file = TRY(open_published_file());
-  return std::move(file).value_or(std::move(new_file));
+  if (file) return std::move(*file);
+  if (result) announcements_.push_back(std::move(lock_handle));
+  return new_file;
 }
 
 Result<uint64_t> UploadFile::load_stored_size() {

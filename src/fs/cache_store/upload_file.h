@@ -56,7 +56,8 @@ class UploadFile {
   // Each of these returns nothing unless it finds a file that satisfies invariant 1, and that a
   // publication by this caller could have created.
   Result<std::optional<File>> open_shared_file(InodeNumber inode) const;
-  Result<std::optional<File>> open_published_file() const;
+  // The object must also start with the upload's bytes, followed by `next_data`.
+  Result<std::optional<File>> open_published_file(std::span<const std::byte> next_data);
   Result<std::optional<File>> open_announced_file(uint64_t key) const;
   // Returns a handle that can only lock, in the partition of `key`.
   File make_lock_handle(uint64_t key) const;

@@ -24,5 +24,32 @@ TEST_P(CacheStoreTest, ReaderKeepsTheSignatureOfAReplacedObject) {
   EXPECT_EQ(REQUIRE(reader.read_signature({})), "old");
 }
 
+TEST_P(CacheStoreTest, UploadThatLeavesAFileLateSharesThePublishedObject) {
+  create_pool();
+  REQUIRE(first_.create_cache_tree("cache", {}));
+  const auto begin_upload = [](FileSystem& host) {
+    return CacheStore(host).begin_upload({}, REQUIRE(ObjectPath::create({"cache", "object"})), {});
+  };
+  const auto make_part = [](char value) { return std::vector(kBlockSize, std::byte(value)); };
+  const auto finish_upload = [&](Upload upload, char value) {
+    REQUIRE(upload.write_part(make_part(value)));
+    REQUIRE(upload.commit_object(make_part('c')));
+    return REQUIRE(first_.get_attributes("cache/object")).serial_number;
+  };
+  Upload leader = begin_upload(*first_);
+  Upload early = begin_upload(*first_);
+  Upload late = begin_upload(*second_);
+  Upload different = begin_upload(*second_);
+  for (Upload* upload : {&leader, &early, &late, &different})
+    REQUIRE(upload->write_part(make_part('a')));
+  REQUIRE(leader.write_part(make_part('X')));
+  const auto serial_number = finish_upload(std::move(early), 'b');
+  EXPECT_EQ(finish_upload(std::move(late), 'b'), serial_number);
+  EXPECT_NE(finish_upload(std::move(different), 'Y'), serial_number);
+  EXPECT_EQ(
+      REQUIRE(second_.read_file("cache/object")),
+      std::string(kBlockSize, 'a') + std::string(kBlockSize, 'Y') + std::string(kBlockSize, 'c'));
+}
+
 }  // namespace
 }  // namespace poolfs::test
