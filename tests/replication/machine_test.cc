@@ -12,6 +12,7 @@
 #include "support/test_pool.h"
 #include "tools/cluster/server_set.h"
 #include "tools/replicas/machine_change.h"
+#include "tools/replicas/replica_service.h"
 
 namespace poolfs::test {
 namespace {
@@ -338,6 +339,26 @@ TEST_F(MachineTest, EmptyServerWithAnotherListRejoinsIfNoMachineAnswersAtItsStar
   start_machine(2);
   for (const size_t index : {0, 1, 3}) machines_[index].server.send_signal(SIGCONT);
   wait_until_redundant();
+}
+
+// The recorded table can make the peer of an assumed replica another port of its own server.
+TEST(LeavingReplicaTest, IgnoresAWrongPeerWhileItHasNoFile) {
+  const TemporaryDirectory directory;
+  const std::string address = generate_loopback_address() + ":27468";
+  ReplicaService service({.path = directory.get_path() / "pool",
+                          .server = {.listen_address = address},
+                          .peer_address = address,
+                          .is_leaving = true},
+                         derive_token_key(""));
+  ASSERT_OK(service.restart_server());
+  ASSERT_TRUE(wait_until([&] {
+    bool has_peer = false;
+    service.visit_server([&](MemoryServer& server) {
+      has_peer = !server.get_replica()->list_responsive_peers().empty();
+    });
+    return has_peer;
+  }));
+  EXPECT_OK(service.maintain_replica());
 }
 
 MachineTable make_table(size_t machine_count) {

@@ -221,7 +221,9 @@ Result<void> ReplicaService::check_configured_peer(const ReplicaStatus& status,
   }
   if (result) return {};
   // A recorded table will replace the placement that a replica without a file has from --machines.
-  if (status.record.state == FileState::kAbsent && has_recorded_table(options_.pool_url, key_)) {
+  // If that has happened, the replica is leaving, and RingMachine is about to stop it.
+  if (status.record.state == FileState::kAbsent &&
+      (options_.is_leaving || has_recorded_table(options_.pool_url, key_))) {
     std::this_thread::sleep_for(kCreationRetryDelay);
     return {};
   }
