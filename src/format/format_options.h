@@ -13,6 +13,7 @@ struct FormatOptions {
   std::chrono::milliseconds lease = std::chrono::seconds(120);
   bool is_zero_filled = false;  // True for a new file: formatting then skips clearing the words.
   bool has_checksums = true;
+  bool is_on_disk = false;  // Lowers the default of `max_entries`, since entries stay in memory.
   uint32_t partition_count = 1;
 
   // Tests shrink these, to reach overflow, reuse and exhaustion quickly.

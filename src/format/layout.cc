@@ -13,6 +13,9 @@ constexpr uint64_t kMaxWorkerCount = (1 << 14) - 1;
 constexpr uint64_t kMinDataBlocks = 64;
 // Two entries per file: the table and the records outlast the data down to 8 KiB per file.
 constexpr uint64_t kPoolBytesPerEntry = 4096;
+// On a disk, the entries take 1% of the size, but at least 343 MB may be spent on them.
+constexpr uint64_t kDiskBytesPerEntry = 32768;
+constexpr uint64_t kMinDiskEntryLimit = uint64_t{1} << 20;
 constexpr uint64_t kBucketsPerReclaimWord = kSlotsPerReclaimWord / kWordsPerBucket;
 // The bitmap and the checksums of a partitioned pool suffice for this multiple of its data blocks.
 constexpr uint64_t kMaxGrowthFactor = 8;
@@ -66,6 +69,16 @@ Result<void> check_partitions(const Geometry& geometry, const PartitionGeometry&
 template <typename T>
 T choose_count(T requested, uint64_t default_count) {
   return requested != 0 ? requested : static_cast<T>(default_count);
+}
+
+// For each partition, which has `overlay_size` bytes outside the base image.
+uint64_t compute_default_entry_count(uint64_t overlay_size, const FormatOptions& options,
+                                     uint64_t max_count) {
+  if (options.is_on_disk) {
+    max_count = std::min(max_count, std::max(overlay_size / kDiskBytesPerEntry,
+                                             kMinDiskEntryLimit / options.partition_count));
+  }
+  return std::clamp<uint64_t>(overlay_size / kPoolBytesPerEntry, 64, max_count);
 }
 
 }  // namespace
@@ -186,9 +199,8 @@ Result<Geometry> plan_geometry(uint64_t pool_size, const FormatOptions& options)
   TRY(check_range("the entry limit", options.max_entries, 0, kMaxEntries));
   const LayoutFeatures features{.has_checksums = options.has_checksums};
   const uint64_t overlay_size = pool_size - std::min(pool_size, options.image_size);
-  const uint64_t entry_count =
-      choose_count(options.max_entries,
-                   std::clamp<uint64_t>(overlay_size / kPoolBytesPerEntry, 64, kMaxEntries));
+  const uint64_t entry_count = choose_count(
+      options.max_entries, compute_default_entry_count(overlay_size, options, kMaxEntries));
 
   Geometry geometry;
   geometry.pool_size = pool_size;
@@ -251,7 +263,7 @@ Result<Geometry> plan_partitioned_geometry(uint64_t pool_size, const FormatOptio
   partition_options.image_size = image_size;
   partition_options.max_entries = choose_count(
       divide_up(options.max_entries, count),
-      std::clamp<uint64_t>(overlay_size / kPoolBytesPerEntry, 64, kMaxEntries * 15 / 16 / count));
+      compute_default_entry_count(overlay_size, options, kMaxEntries * 15 / 16 / count));
   // The host limit follows from the size of the whole pool, but each partition needs the areas.
   partition_options.max_hosts = choose_count(
       options.max_hosts,

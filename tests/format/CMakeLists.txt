@@ -1,6 +1,7 @@
 poolfs_add_test(format_test
-                SOURCES fixture_test.cc manifest.cc striped_conversion_test.cc upgrade_command_test.cc
-                        upgrade_crash_test.cc upgrade_fixture.cc upgrade_test.cc version2_test.cc
+                SOURCES entry_limit_test.cc fixture_test.cc manifest.cc striped_conversion_test.cc
+                        upgrade_command_test.cc upgrade_crash_test.cc upgrade_fixture.cc upgrade_test.cc
+                        version2_test.cc
                 LIBRARIES poolfs_sample_pool)
 add_dependencies(format_test poolfs_cli)
 

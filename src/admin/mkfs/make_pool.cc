@@ -18,6 +18,7 @@
 #include "format/level_word.h"
 #include "image/image_writer.h"
 #include "image/source_directory.h"
+#include "pool/mapped/backing_store.h"
 #include "pool/partitioned/member_connection.h"
 #include "pool/partitioned/partitioned_pool.h"
 
@@ -72,7 +73,8 @@ Result<ImagePlan> plan_base_image(const MakePoolOptions& options) {
   return plan;
 }
 
-Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, const ImagePlan& plan) {
+Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, const ImagePlan& plan,
+                             const FileDescriptor& file) {
   const auto divide_count = [&](uint64_t count) {
     return divide_up(count, std::max(options.partition_count, 1U));
   };
@@ -81,6 +83,7 @@ Result<Superblock> plan_pool(uint64_t size, const MakePoolOptions& options, cons
                                      .max_hosts = options.max_hosts,
                                      .lease = options.lease,
                                      .has_checksums = options.has_checksums,
+                                     .is_on_disk = TRY(is_on_disk(file.get())),
                                      .partition_count = options.partition_count,
                                      .record_count = divide_count(options.record_count),
                                      .word_line_count = divide_count(options.word_line_count),
@@ -131,7 +134,7 @@ Result<void> make_pool_files(const std::filesystem::path& path, const MakePoolOp
                                             options.should_overwrite)));
   }
   const ImagePlan plan = TRY(plan_base_image(options));
-  const Superblock superblock = TRY(plan_pool(options.size, options, plan));
+  const Superblock superblock = TRY(plan_pool(options.size, options, plan, files[0].get_file()));
 
   PhaseProgress progress(options, Phase::kAllocating, superblock.get_file_size() * files.size());
   std::vector<std::shared_ptr<Pool>> members;
@@ -155,7 +158,7 @@ Result<void> make_unformatted_member(const std::filesystem::path& path,
                                      const MakePoolOptions& options) {
   const NewPoolFile file = TRY(NewPoolFile::create(TRY(resolve_pool_path(path)), false));
   const Superblock superblock =
-      TRY(plan_pool(options.size, options, TRY(plan_base_image(options))));
+      TRY(plan_pool(options.size, options, TRY(plan_base_image(options)), file.get_file()));
   const Layout layout = TRY(superblock.compute_layout());
   const auto member = TRY(initialize_member(file, superblock, 0));
   TRY(member->get_memory().swap_word(get_member_offset(layout, LevelWord::get_address(layout)), {},
@@ -203,7 +206,7 @@ Result<void> make_pool_in_place(const std::shared_ptr<MappedPool>& pool,
     return make_overwrite_error(pool->get_location());
   }
   const ImagePlan plan = TRY(plan_base_image(options));
-  const Superblock superblock = TRY(plan_pool(pool->get_size(), options, plan));
+  const Superblock superblock = TRY(plan_pool(pool->get_size(), options, plan, pool->get_file()));
   // Check again, since the scan of the base directory may have taken minutes.
   TRY(check_unused(*pool));
   TRY(invalidate_pool(pool, get_system_environment()));

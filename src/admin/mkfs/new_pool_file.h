@@ -17,6 +17,7 @@ class NewPoolFile {
   // `path` is a result of resolve_pool_path(). Fails if the file there may not be replaced.
   static Result<NewPoolFile> create(const std::filesystem::path& path, bool should_overwrite);
 
+  const FileDescriptor& get_file() const { return file_; }
   // Allocates `size` zero bytes, and maps them.
   Result<std::shared_ptr<MappedPool>> allocate_pool(uint64_t size) const;
   // Writes the file to its storage, and gives it its path.
