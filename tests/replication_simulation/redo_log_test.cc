@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "common/bits.h"
 #include "replication_simulation/simulator/durable_storage.h"
 #include "simulation/test_scale.h"
@@ -80,6 +82,66 @@ TEST(RedoLogTest, RecoveryYieldsAPrefixWithEveryDurableChange) {
       ASSERT_TRUE(result) << "seed " << seed << ": " << describe_error(result.error());
     }
   }
+}
+
+// Only a defect lets a call that must wait return within this time.
+constexpr std::chrono::milliseconds kObservationDuration{50};
+
+class RedoLogThreadTest : public testing::Test {
+ protected:
+  static constexpr Region kRegion{PoolOffset{2 * kLogBlockSize}, 64};
+  static constexpr Region kOtherRegion{PoolOffset{5 * kLogBlockSize}, 64};
+
+  RedoLog& start_log() {
+    storage_.replace_image(words_);
+    return *storage_.start_log(memory_).value();
+  }
+  void fill_region(Region region, uint8_t value) {
+    const LoggedChange change(&log_, region);
+    std::ranges::fill(memory_.get_bytes(region), std::byte{value});
+  }
+  std::future<ReplyCondition> start_reply(Region region) {
+    return std::async(std::launch::async, [this, region] {
+      std::vector<std::byte> output(region.size);
+      return log_.find_reply_condition(std::array{PoolOperation::make_read(region.offset, output)});
+    });
+  }
+
+  Network network_{0, {}};
+  const Node node_{"server"};
+  std::vector<Word> words_ = std::vector<Word>((kContentOffset + kContentSize) / sizeof(Word) + 1);
+  const PoolMemory memory_{std::as_writable_bytes(std::span(words_)), false};
+  DurableStorage storage_{network_, node_, 0};
+  RedoLog& log_ = start_log();
+};
+
+TEST_F(RedoLogThreadTest, ReplyWaitsOnlyForAChangeOfItsBytes) {
+  std::future<ReplyCondition> overlapping_reply;
+  {
+    const LoggedChange change(&log_, kRegion);
+    fill_region(kRegion, 1);
+    EXPECT_EQ(start_reply(kOtherRegion).get().log_position, 0);
+    overlapping_reply = start_reply(kRegion);
+    EXPECT_EQ(overlapping_reply.wait_for(kObservationDuration), std::future_status::timeout);
+  }
+  EXPECT_EQ(overlapping_reply.get().log_position, log_.get_appended_position());
+}
+
+TEST_F(RedoLogThreadTest, ChangeWaitsOnlyForAReleaseOfItsPages) {
+  std::future<void> overlapping_change;
+  storage_.set_release_handler([&] {
+    std::async(std::launch::async, [this] { fill_region(kOtherRegion, 2); }).get();
+    overlapping_change = std::async(std::launch::async, [this] { fill_region(kRegion, 2); });
+    EXPECT_EQ(overlapping_change.wait_for(kObservationDuration), std::future_status::timeout);
+  });
+  while (!overlapping_change.valid()) {
+    if (log_.continue_checkpoint().value()) continue;
+    fill_region(kRegion, 1);
+    ASSERT_TRUE(log_.flush_changes());
+  }
+  overlapping_change.get();
+  EXPECT_EQ(memory_.get_bytes(kRegion).front(), std::byte{2});
+  EXPECT_EQ(memory_.get_bytes(kOtherRegion).front(), std::byte{2});
 }
 
 }  // namespace

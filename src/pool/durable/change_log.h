@@ -1,10 +1,17 @@
 // How the code that stores to a durable pool reports its stores. See server/durable/redo_log.h.
 #pragma once
 
+#include <algorithm>
+
 #include "common/result.h"
 #include "pool/pool.h"
 
 namespace poolfs {
+
+inline bool have_overlap(Region first, Region second) {
+  return std::max(first.offset, second.offset) <
+         std::min(first.offset + first.size, second.offset + second.size);
+}
 
 class ChangeLog {
  public:

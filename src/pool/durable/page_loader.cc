@@ -15,8 +15,8 @@ constexpr size_t kMaxReaderCount = 64;
 // The kernel shortens a larger readahead to the device's limit.
 constexpr size_t kReadaheadSize = size_t{128} << 10;
 
-bool try_read_pages(std::span<std::byte> bytes) {
-  return madvise(bytes.data(), bytes.size(), MADV_POPULATE_READ) == 0 || errno != EFAULT;
+bool try_populate_pages(std::span<std::byte> bytes, int advice) {
+  return madvise(bytes.data(), bytes.size(), advice) == 0 || errno != EFAULT;
 }
 
 }  // namespace
@@ -54,25 +54,47 @@ bool PageLoader::is_resident(Region region) const {
   return has_all_pages;
 }
 
-void PageLoader::load_regions(std::span<const Region> regions) const {
-  // The first pass submits all reads, which page faults would issue one page at a time.
+// Page faults would issue the reads one page at a time.
+void PageLoader::submit_reads(std::span<const Region> regions) const {
   for (const Region& region : regions) {
     visit_paged_parts(region, [](std::span<std::byte> bytes) {
       for (size_t offset = 0; offset < bytes.size(); offset += kReadaheadSize)
         madvise(&bytes[offset], std::min(kReadaheadSize, bytes.size() - offset), MADV_WILLNEED);
     });
   }
+}
+
+void PageLoader::populate_pages(Region region, std::span<std::byte> bytes, int advice) const {
+  if (try_populate_pages(bytes, advice)) return;
+  std::unique_lock lock(mutex_);
+  failed_regions_.push_back(region);
+  lock.unlock();
+  handle_failure_(
+      {EIO, fmt::format(
+                "cannot read {} bytes at offset {}: the file was truncated, or its disk has failed",
+                region.size, to_integer(region.offset))});
+}
+
+void PageLoader::load_regions(std::span<const Region> regions) const {
+  submit_reads(regions);
+  for (const Region& region : regions) {
+    visit_paged_parts(region,
+                      [&](auto bytes) { populate_pages(region, bytes, MADV_POPULATE_READ); });
+  }
+}
+
+// The kernel installs a copy if the page table entry is the same as before it copied. After a
+// change, a checkpoint, a release and a read of that page, it would be, and the copy would be
+// stale.
+void PageLoader::copy_pages(std::span<const Region> regions) const {
   for (const Region& region : regions) {
     visit_paged_parts(region, [&](std::span<std::byte> bytes) {
-      if (try_read_pages(bytes)) return;
-      std::unique_lock lock(mutex_);
-      failed_regions_.push_back(region);
+      std::unique_lock lock(retention_mutex_);
+      const auto range = retained_ranges_.emplace(bytes.data(), bytes.data() + bytes.size());
       lock.unlock();
-      handle_failure_(
-          {EIO,
-           fmt::format(
-               "cannot read {} bytes at offset {}: the file was truncated, or its disk has failed",
-               region.size, to_integer(region.offset))});
+      populate_pages(region, bytes, MADV_POPULATE_WRITE);
+      lock.lock();
+      retained_ranges_.erase(range);
     });
   }
 }
@@ -87,7 +109,7 @@ std::vector<Region> PageLoader::find_unreadable_pages(Region region) const {
   const std::byte* const start = memory_.get_bytes({{}, memory_.get_size()}).data();
   visit_paged_parts(region, [&](std::span<std::byte> bytes) {
     for (; !bytes.empty(); bytes = bytes.subspan(kPageSize)) {
-      if (!try_read_pages(bytes.first(kPageSize)))
+      if (!try_populate_pages(bytes.first(kPageSize), MADV_POPULATE_READ))
         pages.push_back({PoolOffset{static_cast<uint64_t>(bytes.data() - start)}, kPageSize});
     }
   });
@@ -96,17 +118,16 @@ std::vector<Region> PageLoader::find_unreadable_pages(Region region) const {
 
 Result<void> PageLoader::substitute_page(Region page) {
   std::byte* const address = memory_.get_bytes(page).data();
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(retention_mutex_);
   if (mmap(address, kPageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1,
            0) == MAP_FAILED)
     return make_system_error(
         fmt::format("cannot map the page at offset {}", to_integer(page.offset)));
-  substituted_pages_.insert(address);
+  retained_ranges_.emplace(address, address + kPageSize);  // A release would restore the zeros.
   return {};
 }
 
-void PageLoader::start_loading(std::vector<Region> regions,
-                               std::function<void()> handle_completion) {
+void PageLoader::start_loading(AccessedRegions regions, std::function<void()> handle_completion) {
   std::unique_lock lock(mutex_);
   requests_.push_back({std::move(regions), std::move(handle_completion)});
   if (++pending_count_ > readers_.size() && readers_.size() < kMaxReaderCount)
@@ -122,7 +143,9 @@ void PageLoader::run_reader(const std::stop_token& stop_token) {
     const Request request = std::move(requests_.front());
     requests_.pop_front();
     lock.unlock();
-    load_regions(request.regions);
+    submit_reads(request.regions.written_regions);
+    load_regions(request.regions.read_regions);
+    copy_pages(request.regions.written_regions);
     if (request.handle_completion) request.handle_completion();
     lock.lock();
     --pending_count_;
@@ -134,15 +157,13 @@ void PageLoader::release_pages(Region region) const {
   visit_paged_parts(region, [this](std::span<std::byte> bytes) {
     std::byte* start = bytes.data();
     std::byte* const end = start + bytes.size();
-    std::unique_lock lock(mutex_);
-    // A substituted page would become zeros again.
-    for (auto page = substituted_pages_.lower_bound(start);
-         page != substituted_pages_.end() && *page < end; ++page) {
-      madvise(start, *page - start, MADV_DONTNEED);
-      start = *page + kPageSize;
+    const std::scoped_lock lock(retention_mutex_);
+    for (const auto& [retained_start, retained_end] : retained_ranges_) {
+      if (retained_start >= end) break;
+      if (start < retained_start) madvise(start, retained_start - start, MADV_DONTNEED);
+      start = std::max(start, retained_end);
     }
-    lock.unlock();
-    madvise(start, end - start, MADV_DONTNEED);
+    if (start < end) madvise(start, end - start, MADV_DONTNEED);
   });
 }
 

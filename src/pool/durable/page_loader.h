@@ -6,13 +6,18 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "pool/mapped/pool_memory.h"
 
 namespace poolfs {
+
+struct AccessedRegions {
+  std::vector<Region> read_regions{};
+  std::vector<Region> written_regions{};
+};
 
 // Thread-safe. Each function ignores the bytes of its regions that are not paged.
 class PageLoader {
@@ -29,9 +34,13 @@ class PageLoader {
   bool is_resident(Region region) const;
   // Returns once all reads have ended.
   void load_regions(std::span<const Region> regions) const;
-  // Does not wait. `handle_completion` runs on another thread.
-  void start_loading(std::vector<Region> regions, std::function<void()> handle_completion = {});
-  // The file has the content of `region`. Frees the private copies of its pages.
+  // Makes the private copies that stores to `regions` would make, so that those take no page fault
+  // under a mutex. If no change follows, a copy stays in memory until the next one of its page.
+  void copy_pages(std::span<const Region> regions) const;
+  // Runs both functions, and then `handle_completion`, on another thread.
+  void start_loading(AccessedRegions regions, std::function<void()> handle_completion = {});
+  // The file has the content of `region`. Frees the private copies of its pages, except for those
+  // that copy_pages() is working on.
   void release_pages(Region region) const;
   // True if a read is pending, and none has ended since the previous call.
   bool is_stalled();
@@ -44,20 +53,25 @@ class PageLoader {
 
  private:
   struct Request {
-    std::vector<Region> regions;
+    AccessedRegions regions;
     std::function<void()> handle_completion;
   };
 
   // Calls `visit` with the bytes of the whole pages of each paged part.
   void visit_paged_parts(Region region, const auto& visit) const;
+  void submit_reads(std::span<const Region> regions) const;
+  // `advice` is MADV_POPULATE_READ or MADV_POPULATE_WRITE. `bytes` is a paged part of `region`.
+  void populate_pages(Region region, std::span<std::byte> bytes, int advice) const;
   void run_reader(const std::stop_token& stop_token);
 
   const PoolMemory memory_;
   const std::vector<Region> paged_regions_;
   const std::function<void(const Error&)> handle_failure_;
+  mutable std::mutex retention_mutex_;
+  // The start and the end of each range that release_pages() skips.
+  mutable std::multimap<std::byte*, std::byte*> retained_ranges_;
   mutable std::mutex mutex_;
   mutable std::vector<Region> failed_regions_;
-  std::set<std::byte*> substituted_pages_;
   std::condition_variable_any request_added_;
   std::deque<Request> requests_;
   size_t pending_count_ = 0;  // Includes the requests that a reader has taken.

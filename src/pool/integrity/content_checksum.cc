@@ -22,11 +22,6 @@ constexpr uint64_t kPagesPerTask = 16384;
 constexpr uint64_t kPagesPerLoad = 512;
 constexpr size_t kThreadCount = 8;
 
-bool have_overlap(Region first, Region second) {
-  return std::max(first.offset, second.offset) <
-         std::min(first.offset + first.size, second.offset + second.size);
-}
-
 }  // namespace
 
 void ContentChecksum::visit_covered_parts(Region page, const auto& visit) const {

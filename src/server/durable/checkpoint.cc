@@ -182,7 +182,7 @@ void RedoLog::release_clean_pages() {
   const std::vector<uint64_t>& pages = checkpoint_->pages;
   std::vector<uint64_t> clean_pages;
   for (size_t start = 0; start < pages.size(); start += kPagesPerLock) {
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     clean_pages.clear();
     std::ranges::copy_if(
         std::span(pages).subspan(start, std::min(kPagesPerLock, pages.size() - start)),
@@ -191,6 +191,12 @@ void RedoLog::release_clean_pages() {
         });
     // After a failure, the image may have been overwritten.
     if (has_failed_) return;
+    if (clean_pages.empty()) continue;
+    // A release flushes the TLBs of all cores, so only changes of this region wait for it.
+    const std::scoped_lock release_lock(release_mutex_);
+    released_region_ = {PoolOffset{clean_pages.front() * kLogBlockSize},
+                        (clean_pages.back() + 1 - clean_pages.front()) * kLogBlockSize};
+    lock.unlock();
     visit_runs(clean_pages, [&](size_t index, size_t count) {
       options_.release_pages(
           {PoolOffset{clean_pages[index] * kLogBlockSize}, count * kLogBlockSize});

@@ -11,7 +11,7 @@ DiskGate::~DiskGate() {
 
 // Pages that are evicted again before their use cost a page fault, and no second suspension.
 Result<bool> DiskGate::prepare_access(bool can_write,
-                                      const std::function<std::vector<Region>()>& list_regions) {
+                                      const std::function<AccessedRegions()>& list_regions) {
   TRY(disk_.log->get_failure());
   if (load_) {
     if (const std::scoped_lock lock(load_->mutex); load_->waker != nullptr) return false;
@@ -20,9 +20,14 @@ Result<bool> DiskGate::prepare_access(bool can_write,
   }
   if (can_write && !TRY(disk_.log->has_space(waker_))) return false;
   if (disk_.loader == nullptr) return true;
-  std::vector<Region> regions = list_regions();
-  std::erase_if(regions, std::bind_front(&PageLoader::is_resident, disk_.loader));
-  if (regions.empty()) return true;
+  AccessedRegions regions = list_regions();
+  const auto is_resident = std::bind_front(&PageLoader::is_resident, disk_.loader);
+  std::erase_if(regions.read_regions, is_resident);
+  if (regions.read_regions.empty() && std::ranges::all_of(regions.written_regions, is_resident)) {
+    disk_.loader->copy_pages(regions.written_regions);
+    TRY(disk_.log->get_failure());
+    return true;
+  }
   load_ = std::make_shared<PendingLoad>();
   load_->waker = &waker_;
   disk_.loader->start_loading(std::move(regions), [load = load_] {

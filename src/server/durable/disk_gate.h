@@ -26,8 +26,7 @@ class DiskGate {
   RedoLog& get_log() const { return *disk_.log; }
   // Returns true once the session can access the result of `list_regions`. The calls until then
   // must be for the same access.
-  Result<bool> prepare_access(bool can_write,
-                              const std::function<std::vector<Region>()>& list_regions);
+  Result<bool> prepare_access(bool can_write, const std::function<AccessedRegions()>& list_regions);
   Result<bool> is_durable(uint64_t position) { return disk_.log->is_durable(position, waker_); }
 
  private:

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaxRetainedBlockCount = 2048;
 // A larger group is written in parts, so that a slow disk shows its progress.
 constexpr uint64_t kMaxWriteSize = uint64_t{4} << 20;
+// A reply waits for a change with more regions, since their comparison would take longer.
+constexpr size_t kMaxComparedRegionCount = 256;
 
 bool is_one_word(const EntryHeader& entry) {
   return entry.size == sizeof(Word) && entry.address % sizeof(Word) == 0 &&
@@ -83,13 +85,18 @@ void RedoLog::begin_change() {
 
 void RedoLog::add_region(Region region) {
   const uint64_t address = std::min(to_integer(region.offset), memory_.get_size());
-  ChangedRegion& changed = changed_regions_.emplace_back(
-      ChangedRegion{{address, std::min(region.size, memory_.get_size() - address)}});
+  if (have_overlap(region, released_region_)) {
+    const std::scoped_lock lock(release_mutex_);  // The release would discard the stores.
+  }
+  ChangedRegion changed{{address, std::min(region.size, memory_.get_size() - address)}};
   if (is_one_word(changed.entry)) memory_.try_load(region.offset, changed.old_word);
+  const std::scoped_lock lock(reply_mutex_);
+  changed_regions_.push_back(changed);
 }
 
 void RedoLog::add_page_sum(uint64_t page_index) {
   const uint64_t address = kSumsAddress + page_index * sizeof(uint64_t);
+  const std::scoped_lock lock(reply_mutex_);
   EntryHeader* previous = changed_regions_.empty() ? nullptr : &changed_regions_.back().entry;
   if (previous != nullptr && previous->address + previous->size == address) {
     previous->size += sizeof(uint64_t);
@@ -108,9 +115,10 @@ void RedoLog::append_entry(EntryHeader entry) {
   copy_bytes(get_content(entry.address, entry.size), output.subspan(sizeof(entry)));
 
   appended_position_ = open_position_ + 1;
-  if (entry.address < kSumsAddress)
-    writes_.add_write({PoolOffset{entry.address}, entry.size}, appended_position_);
   mark_dirty_pages(entry);
+  if (entry.address >= kSumsAddress) return;
+  const std::scoped_lock lock(reply_mutex_);
+  writes_.add_write({PoolOffset{entry.address}, entry.size}, appended_position_);
 }
 
 void RedoLog::mark_dirty_pages(EntryHeader entry) {
@@ -123,12 +131,13 @@ void RedoLog::mark_dirty_pages(EntryHeader entry) {
 void RedoLog::end_change() {
   std::unique_lock lock(mutex_, std::adopt_lock);
   if (--change_depth_ != 0) return;
-  if (has_failed_) {
-    for (const auto& changed : std::exchange(changed_regions_, {})) mark_dirty_pages(changed.entry);
-  }
   const bool was_empty = open_size_ == 0;
   const bool was_checkpoint_due = is_checkpoint_due();
   for (auto [entry, old_word] : changed_regions_) {
+    if (has_failed_) {
+      mark_dirty_pages(entry);
+      continue;
+    }
     // The replies to reads of an unchanged word, or of its unchanged tag, need not wait.
     if (Word word; is_one_word(entry) && memory_.try_load(PoolOffset{entry.address}, word) &&
                    word.tag == old_word.tag) {
@@ -136,9 +145,12 @@ void RedoLog::end_change() {
     }
     append_entry(entry);
   }
-  changed_regions_.clear();
   if (const Result<void> result = check_memory(); !result) record_failure(result.error());
-  appended_history_position_ = load_latest_position(memory_);
+  {
+    const std::scoped_lock reply_lock(reply_mutex_);
+    changed_regions_.clear();
+    appended_history_position_ = load_latest_position(memory_);
+  }
   has_space_ = get_used_size() + 2 * options_.max_change_size <= options_.capacity;
   const bool needs_flush = was_empty && open_size_ != 0;
   const bool needs_checkpoint = !was_checkpoint_due && is_checkpoint_due();
@@ -167,9 +179,12 @@ Result<void> RedoLog::flush_through(uint64_t position) {
   if (flushed_group_.size() > kMaxRetainedBlockCount) flushed_group_ = LogBlocks();
 
   lock.lock();
-  durable_position_ = group.position + padded_size;
-  durable_history_position_ = history_position;
-  writes_.discard_writes_through(durable_position_);
+  {
+    const std::scoped_lock reply_lock(reply_mutex_);
+    durable_position_ = group.position + padded_size;
+    durable_history_position_ = history_position;
+    writes_.discard_writes_through(durable_position_);
+  }
   wake_sessions();
   return failure_;
 }
@@ -192,9 +207,24 @@ Result<void> RedoLog::write_group(std::span<std::byte> blocks, const GroupHeader
   return files_.get_log().sync_file();
 }
 
-// The mutex waits for a change whose stores a batch that only reads may have seen.
+// Requires `reply_mutex_`.
+bool RedoLog::overlaps_running_change(std::span<const PoolOperation> operations) const {
+  return changed_regions_.size() > kMaxComparedRegionCount ||
+         std::ranges::any_of(changed_regions_, [operations](const ChangedRegion& changed) {
+           const Region region{PoolOffset{changed.entry.address}, changed.entry.size};
+           return std::ranges::any_of(operations, std::bind_front(have_overlap, region),
+                                      get_accessed_region);
+         });
+}
+
 ReplyCondition RedoLog::find_reply_condition(std::span<const PoolOperation> operations) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(reply_mutex_);
+  // The batch may have seen stores that `writes_` lacks until their change has ended.
+  if (overlaps_running_change(operations)) {
+    lock.unlock();
+    const std::scoped_lock change_lock(mutex_);
+    lock.lock();
+  }
   const auto has_volatile_bytes = [this](const PoolOperation& operation) {
     return writes_.has_write_after(get_accessed_region(operation), durable_position_);
   };

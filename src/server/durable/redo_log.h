@@ -36,7 +36,7 @@ struct RedoLogOptions {
   // These ask for a call of flush_changes() and of continue_checkpoint(), and must not wait.
   std::function<void()> request_flush{};
   std::function<void()> request_checkpoint{};
-  // The image has the content of these pages, and no change is running.
+  // The image has the content of these pages, and no change of them is running.
   std::function<void(Region)> release_pages{};
   std::function<void(const Error&)> report_failure{};
   // Fails with ENOENT if a recovery would not find the log. Precedes the write of each group.
@@ -110,6 +110,7 @@ class RedoLog final : public ChangeLog {
   uint64_t get_used_size() const;
   bool is_checkpoint_due() const;
   void wake_sessions();
+  bool overlaps_running_change(std::span<const PoolOperation> operations) const;
   Result<void> flush_through(uint64_t position);
   Result<void> write_group(std::span<std::byte> blocks, const GroupHeader& group);
   // `address` may name the page sums. The result ends at their end, or at that of the memory.
@@ -143,17 +144,23 @@ class RedoLog final : public ChangeLog {
 
   mutable std::recursive_mutex mutex_;
   size_t change_depth_ = 0;
-  std::vector<ChangedRegion> changed_regions_;
   LogBlocks open_group_;
   uint64_t open_size_ = 0;  // 0 while the open group has no entry.
   uint64_t open_position_ = 0;
-  uint64_t appended_history_position_ = 0;
-  uint64_t durable_history_position_ = 0;
   std::unordered_set<uint64_t> dirty_pages_;
-  WriteTracker writes_;  // By the position of their group, plus 1.
   std::set<std::pair<uint64_t, const Waker*>> durability_waiters_;
   std::set<const Waker*> space_waiters_;
   Result<void> failure_;
+  Region released_region_{};  // Covers the pages whose release holds `release_mutex_`.
+
+  std::mutex release_mutex_;
+
+  // A change of these four, or of `durable_position_`, holds both this mutex and `mutex_`.
+  std::mutex reply_mutex_;
+  std::vector<ChangedRegion> changed_regions_;
+  WriteTracker writes_;  // By the position of their group, plus 1.
+  uint64_t appended_history_position_ = 0;
+  uint64_t durable_history_position_ = 0;
 
   // These change only under `mutex_`.
   std::atomic<uint64_t> tail_ = 0;

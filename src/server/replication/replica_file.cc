@@ -50,7 +50,7 @@ bool ChunkedFile::is_hashed_by_sums(uint64_t chunk_index) const {
 
 bool ChunkedFile::prefetch_chunk(uint64_t chunk_index) const {
   if (file_.loader == nullptr || file_.loader->is_resident(get_region(chunk_index))) return true;
-  file_.loader->start_loading({get_region(chunk_index)});
+  file_.loader->start_loading({.read_regions = {get_region(chunk_index)}});
   return false;
 }
 

@@ -51,7 +51,8 @@ Result<void> ControlSession::receive_durable_log(std::span<const std::byte>& byt
     if (!has_deferred_records()) deferred_size_ = bytes.size();
     std::span<const std::byte> records = bytes.first(deferred_size_);
     const auto list_regions = [&] {
-      return list_record_regions(records, replica_->get_chunk_size());
+      return AccessedRegions{.written_regions =
+                                 list_record_regions(records, replica_->get_chunk_size())};
     };
     if (!TRY(disk_gate_->prepare_access(true, list_regions))) break;
     has_more_bytes = bytes.size() > deferred_size_;

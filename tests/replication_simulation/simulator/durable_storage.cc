@@ -58,6 +58,7 @@ Result<void> DurableStorage::try_start_log(const PoolMemory& memory) {
     const uint64_t start = std::max(to_integer(pages.offset), kLogBlockSize);
     const uint64_t end = std::min(to_integer(pages.offset) + pages.size, memory.get_size());
     if (start >= end) return;
+    handle_release_();
     copy_bytes(disk_.get_image().subspan(start, end - start),
                memory.get_bytes({PoolOffset{start}, end - start}));
     network_.count_event("a checkpoint releases pages");

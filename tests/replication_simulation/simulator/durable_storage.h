@@ -18,6 +18,8 @@ class DurableStorage {
   std::span<uint64_t> get_page_sums() { return page_sums_; }
   // The process stops within a flush or a checkpoint, and its machine may lose power.
   void stop_log();
+  // `handler` runs before each release of pages.
+  void set_release_handler(Callback handler) { handle_release_ = std::move(handler); }
 
  private:
   Result<void> try_start_log(const PoolMemory& memory);
@@ -29,6 +31,7 @@ class DurableStorage {
   std::vector<uint64_t> page_sums_;
   SimulatedDisk disk_;
   std::shared_ptr<RedoLog> log_;
+  Callback handle_release_ = [] {};
   bool is_flush_scheduled_ = false;
   bool is_checkpoint_scheduled_ = false;
 };
