@@ -57,6 +57,8 @@ class OutageEndTest : public ObservedMountTest {
     const int result = run_in_process(body);
     EXPECT_TRUE(has_outage_ended_);
     end_outage();
+    // The other host reconnects on its own schedule.
+    EXPECT_TRUE(wait_until([&] { return try_stat(remote_ / "absent") == ENOENT; }));
     return result;
   }
 
