@@ -219,6 +219,12 @@ Result<void> ReplicaDriver::get_link_result(const std::string& address) {
   return entry == request_targets_.end() ? Result<void>() : entry->second.result;
 }
 
+bool ReplicaDriver::was_server_absent(const std::string& address) {
+  const Lock lock(*this);
+  const auto entry = request_targets_.find(address);
+  return entry != request_targets_.end() && entry->second.was_absent;
+}
+
 void ReplicaDriver::set_arbiters(std::vector<std::string> addresses) {
   const Lock lock(*this);
   arbiter_addresses_ = std::move(addresses);
@@ -427,7 +433,10 @@ void ReplicaDriver::handle_reply(const std::string& address, const Result<Frame>
   if (!result) replica_.handle_failed_request(address);
   announce_new_addresses();
   wake_released_sessions();
-  const Result<void> previous = std::exchange(request_targets_[address].result, result);
+  RequestTarget& target = request_targets_[address];
+  const int code = result ? 0 : result.error().code;
+  target.was_absent |= code == ECONNREFUSED || code == ETIMEDOUT || code == EHOSTUNREACH;
+  const Result<void> previous = std::exchange(target.result, result);
   if (!result && (previous || previous.error().code != result.error().code)) {
     spdlog::warn("{}: {}: {}", configuration_.name, address, describe_error(result.error()));
   }

@@ -52,6 +52,8 @@ class ReplicaDriver : private ReplicaEnvironment {
   std::vector<Peer> list_responsive_peers();
   // The outcome of the latest request to `address`.
   Result<void> get_link_result(const std::string& address);
+  // True if any request has found no server at `address`.
+  bool was_server_absent(const std::string& address);
   void set_arbiters(std::vector<std::string> addresses);
   void set_assignment(const ReplicaAssignment& assignment);
   void exclude_partner(uint64_t process_id);
@@ -93,6 +95,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   struct RequestTarget {
     std::shared_ptr<RequestLink> link;
     Result<void> result;
+    bool was_absent = false;
     uint64_t idle_tick_count = 0;
   };
 

@@ -214,7 +214,7 @@ Result<void> ReplicaService::check_configured_peer(const ReplicaStatus& status,
                                                    std::span<const Peer> peers) {
   Result<void> result = server_->get_replica()->get_link_result(options_.peer_address);
   const int code = result ? 0 : result.error().code;
-  was_peer_absent_ |= code == ECONNREFUSED || code == ETIMEDOUT || code == EHOSTUNREACH;
+  was_peer_absent_ |= server_->get_replica()->was_server_absent(options_.peer_address);
   if (code != EACCES && code != EPROTO && code != EPROTONOSUPPORT) {
     const auto peer = std::ranges::find(peers, options_.peer_address, &Peer::address);
     result = peer == peers.end() ? Result<void>() : check_peer(status, *peer->status);
