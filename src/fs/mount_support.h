@@ -45,6 +45,8 @@ class MountSupport {
   // Returns a value that changes whenever any directory is renamed.
   static Result<uint64_t> get_directory_rename_version(FileSystem& file_system,
                                                        const Caller& caller);
+  // Returns once every partition has answered.
+  static Result<void> probe_partitions(FileSystem& file_system, const Caller& caller);
   // True if the pool is partitioned, and every path to `directory` needs one fixed partition.
   static Result<bool> needs_fixed_partition(FileSystem& file_system, const Caller& caller,
                                             InodeNumber directory);

@@ -108,9 +108,7 @@ PoolHandler::PoolHandler(FileSystem& file_system, const Attributes& root, const 
       shortcuts_(nodes_, directories_, threads_, mount),
       client_(mount, DirectoryLocks::opens_every_directory(file_system),
               [&file_system](const std::stop_token& stop_token) {
-                return MountSupport::get_directory_rename_version(file_system,
-                                                                  {.stop_token = stop_token})
-                    .map([](uint64_t) {});
+                return MountSupport::probe_partitions(file_system, {.stop_token = stop_token});
               }),
       file_cache_(file_system, mount, client_),
       mapped_reads_(mount.get_device_number(), [this] { file_cache_.forget_dropped_pages(); }),

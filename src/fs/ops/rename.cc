@@ -193,6 +193,20 @@ Result<uint64_t> MountSupport::get_directory_rename_version(FileSystem& file_sys
       });
 }
 
+Result<void> MountSupport::probe_partitions(FileSystem& file_system, const Caller& caller) {
+  return file_system.volume_->run_with_connection(
+      caller.stop_token, [](ReconnectingConnection& connection) {
+        const Layout& layout = connection.get_layout();
+        std::vector<Word> words(layout.get_partition_count());
+        std::vector<PoolOperation> loads;
+        for (const PartitionIndex partition : layout.get_partitions()) {
+          loads.push_back(PoolOperation::make_load(get_move_word(layout, partition),
+                                                   {&words[loads.size()], 1}));
+        }
+        return connection.execute_reads(loads);
+      });
+}
+
 Result<void> FileSystem::rename(const Caller& caller, InodeNumber source_parent,
                                 std::string_view source_name, InodeNumber target_parent,
                                 std::string_view target_name, RenameMode mode,

@@ -7,7 +7,7 @@
 
 namespace poolfs::fuse {
 
-// Returns once the pool has answered, or fails as any other access to it does.
+// Returns once every partition has answered, or fails as any other access to the pool does.
 using ProbePool = std::function<Result<void>(const std::stop_token&)>;
 
 // Ends a wait for the kernel that may depend on the waiting request. Neither a wait for a memory
