@@ -220,4 +220,5 @@ These are zero. Giving one a meaning that an older program would violate takes a
 | Every structure, from the library | `cmake --build --preset release --target format_fixture` |
 | What a released binary writes through its mounts | `sudo tests/format/write-mounted-fixture BINARY NAME`, also with `--servers 5` |
 | The same for `serve --machines`, with stale replicas | `sudo tests/format/write-ring-fixture BINARY NAME 3` |
+| A stopped `serve --peer` pair | `sudo tests/format/write-pair-fixture BINARY NAME` |
 | A striped pool with a nested seal, and a hard link to a sealed file | `sudo tests/format/write-nested-seal-fixture BINARY` |
