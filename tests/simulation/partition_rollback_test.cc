@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "admin/admin.h"
 #include "fs/directory/placement.h"
 #include "simulation/cluster/final_check.h"
 #include "simulation/model/base_image.h"
@@ -100,6 +101,74 @@ TEST_P(PartitionRollbackTest, IsRefusedOrHarmless) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, PartitionRollbackTest, testing::Bool());
+
+// A confirmed change of only one partition is in no high-water mark yet. The parameter is the index
+// of that partition, whose member loses the change.
+class UnnoticedRollbackTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  void SetUp() override {
+    handle_ = scenario_.execute_checked(scenario_.victim, make_create(directory_, old_name_)).id;
+    scenario_.execute_checked(scenario_.victim, make_write(1));
+  }
+
+  Operation make_write(uint32_t source_offset) const {
+    return make_transfer(OperationKind::kWrite, handle_, 0,
+                         {.source_offset = source_offset, .length = 2 * kBlockSize});
+  }
+
+  // A new host must find the earlier state in a consistent pool, and the victim must refuse that.
+  void check_loss(const Operation& change) {
+    Cluster& cluster = scenario_.cluster;
+    SimulatedServer& server = cluster.get_simulator().get_servers()[GetParam()];
+    const std::string earlier_content = read_content(*scenario_.victim_host.file_system).value();
+    const std::vector<std::byte> copy = server.copy_member();
+    scenario_.execute_checked(scenario_.victim, change);
+    EXPECT_NE(read_content(*scenario_.victim_host.file_system).value_or(""), earlier_content);
+    server.roll_back(copy);
+    cluster.forget_words();
+
+    Host& new_host = cluster.add_host();
+    ASSERT_OK(cluster.join_host(new_host));
+    EXPECT_EQ(REQUIRE(read_content(*new_host.file_system)), earlier_content);
+    EXPECT_ERRNO(new_host.file_system->lookup({}, directory_, new_name_), ENOENT);
+    EXPECT_EQ(REQUIRE(check_pool(new_host.process.get_pool(), new_host.process)).errors,
+              std::vector<std::string>{});
+    EXPECT_ERRNO(read_content(*scenario_.victim_host.file_system), EIO);
+    EXPECT_EQ(cluster.get_failure(), std::nullopt);
+  }
+
+  Scenario scenario_{true, 3, 1, 0, Scenario::kDefaultBucketCount, Partitioning::kDistributed};
+  const InodeNumber directory_ = scenario_.empty_directory;
+  size_t next_name_index_ = 0;
+  const std::string old_name_ = select_name();
+  const std::string new_name_ = select_name();
+  OperationId handle_ = kNoHandle;
+
+ private:
+  std::string select_name() {
+    while (true) {
+      std::string name = get_test_name(next_name_index_++);
+      if (hash_name_to_partition(scenario_.cluster.get_layout(), directory_, name) ==
+          PartitionIndex{GetParam()}) {
+        return name;
+      }
+    }
+  }
+
+  Result<std::string> read_content(FileSystem& host) const {
+    std::string content(2 * kBlockSize, '\0');
+    TRY(host.read_file({}, "n6/n2/" + old_name_, std::as_writable_bytes(std::span(content))));
+    return content;
+  }
+};
+
+TEST_P(UnnoticedRollbackTest, LostRenameLeavesAConsistentPool) {
+  check_loss(make_rename(directory_, old_name_, directory_, new_name_));
+}
+
+TEST_P(UnnoticedRollbackTest, LostWriteLeavesAConsistentPool) { check_loss(make_write(2)); }
+
+INSTANTIATE_TEST_SUITE_P(Simulation, UnnoticedRollbackTest, testing::Range(0U, 3U));
 
 }  // namespace
 }  // namespace poolfs::simulation
