@@ -108,7 +108,17 @@ class FragmentedEntryInLargePoolTest : public FragmentedEntryTest {
   }
 };
 
-TEST_F(FragmentedEntryInLargePoolTest, RemovedEntriesShareTheirReclamation) {
+// The parameter is `partition_count_`.
+class SharedReclamationTest : public FragmentedEntryInLargePoolTest,
+                              public testing::WithParamInterface<uint32_t> {
+ protected:
+  SharedReclamationTest() { partition_count_ = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, SharedReclamationTest, testing::Values(1, MemberServers::kMemberCount),
+                         testing::PrintToStringParamName());
+
+TEST_P(SharedReclamationTest, RemovedEntriesShareTheirReclamation) {
   for (int index = 0; index < kSampleCount; ++index) publish_by_rename(index, 9);
   REQUIRE(host_.clear_directory("d"));
   const uint64_t initial_count = host_->get_counter(Counter::kBatches);

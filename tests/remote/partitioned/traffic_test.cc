@@ -15,9 +15,11 @@ class PartitionedTrafficTest : public FileSystemFixture {
     directory_inode_ = REQUIRE(host_.find_inode("d"));
   }
 
-  // All entries are in one partition, so the counts do not depend on how the hash divides them.
+  // The entries rotate over the first `partition_count_` partitions, so the counts do not depend on
+  // the hash seed.
   std::string get_path(int index) const {
-    return "d/" + servers_.find_name(directory_inode_, std::to_string(index), 0);
+    return "d/" +
+           servers_.find_name(directory_inode_, std::to_string(index), index % partition_count_);
   }
 
   void publish_entry(const TestHost& host, int index, std::string_view content) const {
@@ -44,6 +46,7 @@ class PartitionedTrafficTest : public FileSystemFixture {
   TestHost host_ = join_host(servers_.get_url());
   TestHost other_host_ = join_host(servers_.get_url());
   InodeNumber directory_inode_{};
+  uint32_t partition_count_ = 1;
   const std::string content_ = generate_content(1, 30'000);
 };
 
@@ -89,8 +92,18 @@ TEST_F(PartitionedTrafficTest, RepeatedAttemptSendsNoContentAgain) {
   EXPECT_LT(sizes[kSampleCount / 2], content.size() * 11 / 10);
 }
 
+// The parameter is `partition_count_`.
+class SpreadTrafficTest : public PartitionedTrafficTest,
+                          public testing::WithParamInterface<uint32_t> {
+ protected:
+  SpreadTrafficTest() { partition_count_ = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, SpreadTrafficTest, testing::Values(1, MemberServers::kMemberCount),
+                         testing::PrintToStringParamName());
+
 // Neither the refills of the reservation nor the listing slots that the evictions free add a batch.
-TEST_F(PartitionedTrafficTest, PublishBesideEvictionsTakesAtMostTwoBatches) {
+TEST_P(SpreadTrafficTest, PublishBesideEvictionsTakesAtMostTwoBatches) {
   constexpr int kEntryCount = 300;
   for (int index = 0; index < kEntryCount; ++index) publish_entry(host_, index, "content");
   const auto counts =
