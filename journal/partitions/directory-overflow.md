@@ -46,7 +46,7 @@ the bucket version in the hashed partition, so it is a commit across two partiti
 
 Long names take a block each, so overfull blocks make their directory overflow too. Without that, one directory held 86.5% of the bytes in a test that requires 87.5%.
 
-## The fault test still fails now and then
+## The fault test still failed now and then
 
 My 8 passing runs proved too little: `exhaust-records` later failed in CI, with one ENOSPC at 2,133 of 2,352 files. With 12 to 16 runs at once:
 
@@ -57,7 +57,7 @@ My 8 passing runs proved too little: `exhaust-records` later failed in CI, with 
 | The removal logs are sized by `--records` if that is the smaller limit | 3 of 160 | 2,208 |
 
 The logs were sized by `--max-entries`, which this test makes 15 times the records. They count as used, so they can hide which partition is fullest. **The last row is too few failures to show a gain**,
-and the rest is unexplained. My guess is that records which one host has just freed are in its reservation while another host's name needs that partition.
+and I guessed that records which one host has just freed are in its reservation while another host's name needs that partition. That was wrong: see [the record headroom](record-headroom.md).
 
 ## Cost
 

@@ -53,6 +53,19 @@ Result<bool> Allocator::select_overflow_partition() {
   return true;
 }
 
+Result<PartitionIndex> Allocator::select_inode_partition(PartitionIndex preferred) {
+  can_overflow_ = true;
+  const PartitionIndex partition =
+      overflow_partition_.value_or(balance_.select_inode_partition(preferred));
+  if (!balance_.has_only_record_headroom(partition)) return partition;
+  // run() repeats the body with a current estimate.
+  if (overflow_partition_) {
+    get_partition(partition).is_exhausted_[Heap::kRecord] = true;
+    txn_.get_connection().add_count(Counter::kNoRecordSpace);
+  }
+  return make_error(ENOSPC, "the pool has no free record for a new file");
+}
+
 Result<void> Allocator::require_headroom(PartitionIndex partition) {
   if (keeps_surplus_ || !balance_.has_only_headroom(partition)) return {};
   // run() repeats the body with a current estimate.

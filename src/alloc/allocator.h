@@ -43,10 +43,8 @@ class Allocator {
     can_overflow_ = true;
     return overflow_partition_.value_or(balance_.select_block_partition(preferred));
   }
-  PartitionIndex select_inode_partition(PartitionIndex preferred) {
-    can_overflow_ = true;
-    return overflow_partition_.value_or(balance_.select_inode_partition(preferred));
-  }
+  // Fails with ENOSPC if only the headroom of the selected partition's records is left.
+  Result<PartitionIndex> select_inode_partition(PartitionIndex preferred);
 
   // True if a name that belongs to `preferred` should go to its only `alternative`.
   bool should_move_name(PartitionIndex preferred, PartitionIndex alternative) {

@@ -117,7 +117,7 @@ Result<uint64_t> PartitionAllocator::take_loaded_units(const BitmapProbe& probe)
   for (size_t index = 0; index < probe.words.size(); ++index) {
     const uint32_t target_count =
         probe.required_count + (used_slot_count_ < kMaxUsedSlotsAfterBatch
-                                    ? batch_sizes_[heap] - 1 + expected_counts_[heap]
+                                    ? std::max(batch_sizes_[heap], 1U) - 1 + expected_counts_[heap]
                                     : 0);
     if (held_counts_[heap] >= target_count) return index - std::min<size_t>(index, 1);
     if (changed_slots_.size() >= kMaxTakenSlots) return index;
@@ -159,9 +159,19 @@ Result<void> PartitionAllocator::take_from_probes(std::span<BitmapProbe> probes)
     probe.first_index += skipped_counts[heap];
     probe.words.resize(probe.words.size() - skipped_counts[heap]);
   }
-  if (layout_.is_partitioned())
-    owner_.balance_.record_refill(partition_, sum_usage_words(layout_, usage_words));
+  if (layout_.is_partitioned()) record_usage(sum_usage_words(layout_, usage_words));
   return {};
+}
+
+// Otherwise the reservations of a small pool would hold more records than its headroom.
+void PartitionAllocator::record_usage(const PerHeap<Usage>& usage) {
+  owner_.balance_.record_refill(partition_, usage);
+  const Usage& records = usage[Heap::kRecord];
+  has_few_records_ =
+      records.capacity - records.used < 3 * records.capacity / kRecordHeadroomDivisor;
+  const uint32_t min_size = min_batch_sizes_[Heap::kRecord];
+  batch_sizes_[Heap::kRecord] =
+      has_few_records_ ? min_size / 4 + 1 : std::max(batch_sizes_[Heap::kRecord], min_size);
 }
 
 // Takes free units from the `word_count` bitmap words at the cursor.
@@ -257,6 +267,7 @@ Result<void> PartitionAllocator::adjust_reservation() {
   if (is_new_period) period_counts_ = {};
   for (const Heap heap : kHeaps) {
     period_counts_[heap] += allocated_counts[heap];
+    if (heap == Heap::kRecord && has_few_records_) continue;
     const uint32_t min_size = min_batch_sizes_[heap];
     const uint32_t factor = is_nearly_full_[heap] ? 1 : layout_.get_geometry().workers_per_host;
     const uint32_t old_size = is_new_period ? batch_sizes_[heap] * 15 / 16 : batch_sizes_[heap];

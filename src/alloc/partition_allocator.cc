@@ -12,6 +12,8 @@ namespace {
 
 // By default, one refill for each worker of the pool adds up to 1 / kReservedFraction of a heap.
 constexpr uint64_t kReservedFraction = 32;
+// A worker keeps no spare unit of a heap that has fewer for each worker in the partition.
+constexpr uint64_t kMinUnitsPerWorker = 2;
 // expect_units() adds at most 1 / kExpectedFraction of a heap to one reservation.
 constexpr uint64_t kExpectedFraction = 256;
 constexpr PerHeap<Counter> kNoSpaceCounters = {
@@ -32,6 +34,8 @@ PartitionAllocator::PartitionAllocator(Allocator& owner, Transaction& txn, Parti
       capacity = std::min(capacity, layout_.get_partition_bucket_count() * kSlotsPerBucket);
     batch_sizes_[heap] = std::min<uint64_t>(
         capacity / (layout_.get_worker_count() * kReservedFraction) + 1, kMaxBatchSizes[heap]);
+    if (layout_.is_partitioned() && capacity < kMinUnitsPerWorker * layout_.get_worker_count())
+      batch_sizes_[heap] = 0;
   }
   min_batch_sizes_ = batch_sizes_;
 }

@@ -135,6 +135,7 @@ class PartitionAllocator {
   BitmapProbe make_probe(Heap heap, uint32_t required_count, uint64_t word_count) const;
   Result<uint64_t> take_loaded_units(const BitmapProbe& probe);
   Result<void> take_from_probes(std::span<BitmapProbe> probes);
+  void record_usage(const PerHeap<Usage>& usage);
   Result<void> take_from_bitmap(Heap heap, uint32_t required_count, uint64_t word_count);
   Result<void> return_units(const PerHeap<uint32_t>& kept_counts, const HeapSet& heaps);
   std::vector<std::pair<uint32_t, uint32_t>> select_surplus(const PerHeap<uint32_t>& kept_counts,
@@ -171,6 +172,7 @@ class PartitionAllocator {
 
   PerHeap<std::optional<uint64_t>> cursors_;  // Where a refill starts, within the partition.
   HeapSet is_nearly_full_;                    // At the latest refill that loaded the usage.
+  bool has_few_records_ = false;              // The same.
   HeapSet is_exhausted_;
   Heap exhausted_heap_{};
   uint32_t missing_unit_count_ = 0;

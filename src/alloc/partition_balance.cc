@@ -28,6 +28,10 @@ bool is_in_headroom(const PerHeap<Usage>& usage) {
   return compute_heap_fullness(usage[Heap::kData]) > 1 - 1.0 / kHeadroomDivisor;
 }
 
+bool is_in_record_headroom(const PerHeap<Usage>& usage) {
+  return compute_heap_fullness(usage[Heap::kRecord]) > 1 - 1.0 / kRecordHeadroomDivisor;
+}
+
 // Nothing counts the table's entries, but nearly each has a record.
 double compute_table_fullness(const Layout& layout, const PerHeap<Usage>& usage) {
   return compute_fraction(usage[Heap::kRecord].used,
@@ -62,6 +66,10 @@ bool PartitionBalance::has_only_headroom(PartitionIndex partition) const {
   return blocks_.overfull.contains(partition) && is_in_headroom(usages_[to_integer(partition)]);
 }
 
+bool PartitionBalance::has_only_record_headroom(PartitionIndex partition) const {
+  return !usages_.empty() && is_in_record_headroom(usages_[to_integer(partition)]);
+}
+
 PartitionIndex PartitionBalance::avoid_headroom(PartitionIndex partition,
                                                 uint64_t block_count) const {
   if (usages_.empty() || !is_in_headroom(usages_[to_integer(partition)])) return partition;
@@ -78,7 +86,7 @@ PartitionIndex PartitionBalance::avoid_headroom(PartitionIndex partition,
 
 void PartitionBalance::record_refill(PartitionIndex partition, const PerHeap<Usage>& usage) {
   const bool has_changed =
-      usages_.empty() ||
+      usages_.empty() || is_in_record_headroom(usage) != has_only_record_headroom(partition) ||
       std::abs(compute_table_fullness(layout_, usage) -
                compute_table_fullness(layout_, usages_[to_integer(partition)])) > kMaxChange ||
       std::ranges::any_of(kHeaps, [&](Heap heap) {

@@ -10,6 +10,10 @@ namespace poolfs {
 
 // Reserved blocks leave 1 / kHeadroomDivisor of an overfull partition free.
 inline constexpr uint64_t kHeadroomDivisor = 16;
+// New inodes leave 1 / kRecordHeadroomDivisor of each partition's records free, even if all are
+// that full, since removals may free only other partitions. See
+// journal/partitions/record-headroom.md.
+inline constexpr uint64_t kRecordHeadroomDivisor = 32;
 
 using PartitionUsages = std::vector<PerHeap<Usage>>;
 
@@ -35,6 +39,8 @@ class PartitionBalance {
   bool has_fewer_entries(PartitionIndex partition, PartitionIndex other) const;
   // True if `partition` is overfull, and its last blocks should remain for names and extent nodes.
   bool has_only_headroom(PartitionIndex partition) const;
+  // True if the last records of `partition` should remain for what cannot be elsewhere.
+  bool has_only_record_headroom(PartitionIndex partition) const;
   // Returns the emptiest other partition if `partition` has no more free blocks than its headroom,
   // and the other has `block_count`. Otherwise returns `partition`.
   PartitionIndex avoid_headroom(PartitionIndex partition, uint64_t block_count) const;

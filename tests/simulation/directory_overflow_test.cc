@@ -69,6 +69,16 @@ TEST_F(DirectoryOverflowTest, EmptyFilesFillTheRecordsOfAllPartitions) {
   }
 }
 
+TEST_F(DirectoryOverflowTest, SmallDirectoryGainsNamesAfterFilesHaveTakenAllRecords) {
+  const InodeNumber small_directory = make_directory(parent_, "small");
+  const InodeNumber file = REQUIRE(get_first().publish_file({}, small_directory, "a", 0644, {}));
+  for (uint64_t index = 0; index < kPartitionCount * kRecordCount * 3 / 4; ++index)
+    std::ignore = create_file(get_first(), std::to_string(index));
+  EXPECT_ERRNO(create_file(get_first(), "last"), ENOSPC);
+  for (const char* name : {"b", "c", "d", "e"})
+    REQUIRE(get_first().link({}, file, small_directory, name));
+}
+
 TEST_F(DirectoryOverflowTest, NamesWithOneStemUseAllPartitions) {
   for (uint64_t index = 0; 2 * index < kPartitionCount * kRecordCount * 3 / 4; ++index)
     REQUIRE(create_file(get_first(), fmt::format("{:024}.{}", 0, index)));

@@ -128,8 +128,8 @@ Result<uint64_t> restore_image_checksum_blocks(Volume& volume) {
 Result<bool> create_image_checksum_file(Volume& volume) {
   OpenFile file(volume, O_RDWR);
   // It has no directory: the root may be sealed, or be a cache tree.
-  TRY(volume.run({}, Access::kWrite, [&](Context& context) {
-    Inode inode = create_inode(context, PartitionIndex{0}, S_IFREG, 0);
+  TRY(volume.run({}, Access::kWrite, [&](Context& context) -> Result<void> {
+    Inode inode = TRY(create_inode(context, PartitionIndex{0}, S_IFREG, 0));
     return store_unnamed_file(context, inode, file);
   }));
   TRY(append_checksums(file));

@@ -153,12 +153,13 @@ Result<Inode> load_directory(Context& context, InodeNumber number,
   return inode;
 }
 
-Inode create_inode(Context& context, PartitionIndex partition, uint32_t mode, uint32_t gid) {
+Result<Inode> create_inode(Context& context, PartitionIndex partition, uint32_t mode,
+                           uint32_t gid) {
   if (context.layout.places_inodes_at_random()) {
     partition = PartitionIndex(context.worker.connection.generate_random() %
                                context.layout.get_partition_count());
   }
-  partition = context.get_allocator().select_inode_partition(partition);
+  partition = TRY(context.get_allocator().select_inode_partition(partition));
   // An inode number is derived from a transaction ID of this worker: the successor of the ID of its
   // previous creation in `partition`, or for the first creation this attempt's ID. These strictly
   // increase and never exceed the current ID, so no number repeats, even after a restart. The
@@ -169,15 +170,15 @@ Inode create_inode(Context& context, PartitionIndex partition, uint32_t mode, ui
   const InodeNumber number =
       next_number != kNoInode ? next_number : make_inode_number(context, partition, 0);
   const Timestamp time = context.get_time();
-  return {.record = {.number = number,
-                     .mode = static_cast<uint16_t>(mode),
-                     .uid = context.caller.uid,
-                     .gid = gid,
-                     .link_count = 1,
-                     .origin = {time, context.caller.get_creator_id(), context.host.get_id()}},
-          .root = {},
-          .entry = make_unique_entry(context.layout, {RecordKind::kInode, number}),
-          .initial_times = {time, time, time}};
+  return Inode{.record = {.number = number,
+                          .mode = static_cast<uint16_t>(mode),
+                          .uid = context.caller.uid,
+                          .gid = gid,
+                          .link_count = 1,
+                          .origin = {time, context.caller.get_creator_id(), context.host.get_id()}},
+               .root = {},
+               .entry = make_unique_entry(context.layout, {RecordKind::kInode, number}),
+               .initial_times = {time, time, time}};
 }
 
 void prefetch_new_inode(Context& context, const Inode& inode) {

@@ -52,7 +52,7 @@ Result<Inode> load_inode_in_partition(Context& context, InodeNumber number,
 Result<Inode> decode_inode_entry(const Layout& layout, const TableEntry& entry);
 
 // Returns an inode with one link that store_inode() will insert. `partition` is that of its name.
-Inode create_inode(Context& context, PartitionIndex partition, uint32_t mode, uint32_t gid);
+Result<Inode> create_inode(Context& context, PartitionIndex partition, uint32_t mode, uint32_t gid);
 // Prefetches the words that store_inode() will load for `inode`, which is from create_inode().
 void prefetch_new_inode(Context& context, const Inode& inode);
 // Lets this attempt's commit fetch the words that the worker's next creation in `partition` will

@@ -97,7 +97,7 @@ Result<Inode> make_child_inode(Context& context, const Inode& directory,
   } else if (S_ISDIR(mode)) {
     partition = TRY(choose_subdirectory_partition(context, directory, entry_name));
   }
-  Inode inode = create_inode(context, partition, child_mode, gid);
+  Inode inode = TRY(create_inode(context, partition, child_mode, gid));
   inode.record.cache_tree = directory.record.cache_tree;
   context.space_consumer = {directory.record.cache_tree};
   if (inode.is_directory()) {
