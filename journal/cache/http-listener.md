@@ -114,7 +114,7 @@ wait for it; calls on the mount do not. A client may shut down only its sending 
 
 An interrupted `PUT` leaves no file, even if the daemon is killed. Directories are created only once the whole body has
 arrived. A new directory gets its parent's mode, and a file its directory's read and write bits. If a mutable
-file is written during a `GET`, or its mode or owner changes, the connection closes early. A `Range` of a large mutable file is read twice.
+file is written during a `GET`, or its mode or owner changes, the connection closes early. A large mutable file is [read twice](../bugs/get-sends-new-bytes-under-old-entity-tag.md).
 
 | Status | Cause, which the body names |
 |---|---|

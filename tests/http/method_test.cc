@@ -265,7 +265,7 @@ TEST_F(HttpTest, DownloadOfAnUnlinkedMutableFileCompletesUnlessItWasWritten) {
     HttpClient client(url_);
     client.send_headers("GET /cache/mutable");
     ASSERT_EQ(client.receive_headers().status, 200);
-    if (is_written) REQUIRE(write_string(file, 0, "new"));
+    if (is_written) REQUIRE(write_string(file, content.size() - 3, "new"));
     REQUIRE(other_.unlink("cache/mutable"));
     const std::string body = client.receive_bytes(content.size());
     EXPECT_EQ(body.size() < content.size(), is_written);
@@ -281,7 +281,7 @@ TEST_F(HttpTest, DownloadFailsAfterAWriteThatRestoresTheTime) {
   client.send_headers("GET /cache/mutable");
   ASSERT_EQ(client.receive_headers().status, 200);
   File file = REQUIRE(other_.open("cache/mutable", O_WRONLY));
-  REQUIRE(write_string(file, 0, "new"));
+  REQUIRE(write_string(file, content.size() - 3, "new"));
   REQUIRE(other_.set_attributes("cache/mutable", {.modify_time = time}));
   EXPECT_LT(client.receive_bytes(content.size()).size(), content.size());
 }

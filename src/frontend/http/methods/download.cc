@@ -129,9 +129,14 @@ Result<Response> try_download_object(const RequestHead& head, const Request& req
       buffer = BufferBudget::get_download_budget().allocate_buffer(BufferBudget::kSmallSize);
     }
   }
-  if (*selection)
-    TRY(object.hash_range(request.caller, range.offset, range.end_offset, buffer.get_bytes()));
-  if (large_buffer && !*selection && !is_unmodified) object.start_read_ahead();
+  if (method == Method::kGet && !is_unmodified) {
+    // The body must be of the version in its ETag, and a mutable file can change after the headers.
+    if (*selection || !object.get_attributes().is_immutable) {
+      TRY(object.hash_range(request.caller, range.offset, range.end_offset, buffer.get_bytes()));
+    } else if (large_buffer) {
+      object.start_read_ahead();
+    }
+  }
   Response response{.status = is_unmodified ? status::kNotModified : status::kOk,
                     .size = is_unmodified ? 0 : range.end_offset - range.offset};
   response.source = std::make_unique<Download>(request, std::move(buffer), std::move(large_buffer),
