@@ -31,6 +31,7 @@ struct CacheTreeStatus {
   uint64_t file_count = 0;
   CacheCounts counts{};
   bool is_damaged = false;  // One of its two records is damaged, and that record's fields are 0.
+  bool awaits_recount = false;  // `size` and `file_count` may be outdated until a host recounts.
 };
 
 }  // namespace poolfs

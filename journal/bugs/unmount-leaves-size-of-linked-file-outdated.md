@@ -14,4 +14,6 @@ That is 9 s for a million files, and more on a network. A leaving host sends no 
 | `status` recounts | It reads the pool without joining it |
 | The record names each of the file's trees | It changes the format |
 
-**Test.** `operations/unmount_leaves_size_of_linked_file_outdated`, an expected failure.
+**The mark.** The stored request shows that the size may be outdated, so `status` now says that, and has `awaits_recount` in its JSON. That costs no access. A running recount has no mark, and a tree also has one if its creator has left before verifying its count.
+
+**Test.** `operations/unmount_leaves_size_of_linked_file_outdated`, an expected failure, whose symptom requires the mark.

@@ -35,6 +35,11 @@ void print_totals(const std::vector<CacheTreeStatus>& trees) {
                format_hit_rate(tree.counts), tree.counts[kCacheEvictions],
                format_eviction_age(tree.counts), escape_control_characters(tree.label));
   }
+  for (const CacheTreeStatus& tree : trees) {
+    if (tree.awaits_recount)
+      fmt::print("SIZE and FILES of tree {} may be outdated until a host recounts it\n",
+                 tree.index);
+  }
 }
 
 void print_rates(const std::vector<CacheTreeStatus>& old_trees,
@@ -65,11 +70,10 @@ void print_rates(const std::vector<CacheTreeStatus>& old_trees,
 nlohmann::ordered_json make_cache_trees_json(const std::vector<CacheTreeStatus>& trees) {
   auto report = nlohmann::ordered_json::array();
   for (const CacheTreeStatus& tree : trees) {
-    nlohmann::ordered_json object = {{"index", tree.index},
-                                     {"path", tree.label},
-                                     {"max_size", nullptr},
-                                     {"size", tree.size},
-                                     {"file_count", tree.file_count}};
+    nlohmann::ordered_json object = {
+        {"index", tree.index},           {"path", tree.label},
+        {"max_size", nullptr},           {"size", tree.size},
+        {"file_count", tree.file_count}, {"awaits_recount", tree.awaits_recount}};
     if (tree.max_size != 0) object["max_size"] = tree.max_size;
     for (size_t index = 0; index < kCacheCounters.size(); ++index) {
       const CacheCounterInfo& counter = kCacheCounters[index];

@@ -38,7 +38,8 @@ struct CacheTree {
             .size = static_cast<uint64_t>(usage.block_count) * kBlockSize,
             .file_count = static_cast<uint64_t>(usage.file_count),
             .counts = state.counts,
-            .is_damaged = damage != TreeDamage::kNone};
+            .is_damaged = damage != TreeDamage::kNone,
+            .awaits_recount = damage == TreeDamage::kNone && state.recount_threshold == 0};
   }
 };
 

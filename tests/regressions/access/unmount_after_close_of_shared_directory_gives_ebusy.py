@@ -3,23 +3,13 @@
 host has open. An unmount must then succeed. With --control, no other host has it open.
 """
 import os
-import socket
 
 from harness.access_cluster import AccessCluster
 from harness.listener_cluster import run_test
 from harness.system_calls import check_call_result, get_outcome, libc
-from harness.users import run_as_user
+from unmount_steps import DAEMON_ID, open_directory
 
-DAEMON_ID, ROUND_COUNT = 65534, 30
-
-
-def open_directory(path):
-    sender, receiver = socket.socketpair()
-    with sender, receiver:
-        run_as_user(
-            DAEMON_ID, lambda: socket.send_fds(sender, [b"x"], [os.open(path, os.O_RDONLY)])
-        )
-        return socket.recv_fds(receiver, 1, 1)[1][0]
+ROUND_COUNT = 30
 
 
 def test_unmount(binary, is_control):

@@ -3,25 +3,14 @@
 unmount must then succeed. With --control, the directory is closed at once.
 """
 import os
-import socket
 import time
 
 from harness.access_cluster import AccessCluster
 from harness.listener_cluster import run_test
 from harness.system_calls import check_call_result, get_outcome, libc
-from harness.users import run_as_user
+from unmount_steps import DAEMON_ID, open_directory
 
-DAEMON_ID, ROUND_COUNT = 65534, 10
-
-
-def open_directory(path):
-    """Only DAEMON_ID can open `path`, and only root can call umount()."""
-    sender, receiver = socket.socketpair()
-    with sender, receiver:
-        run_as_user(
-            DAEMON_ID, lambda: socket.send_fds(sender, [b"x"], [os.open(path, os.O_RDONLY)])
-        )
-        return socket.recv_fds(receiver, 1, 1)[1][0]
+ROUND_COUNT = 10
 
 
 def test_unmount(binary, is_control):
