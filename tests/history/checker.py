@@ -712,7 +712,11 @@ def check_results(calls, events, config):
         if (
             error == "EFAULT"
             and config["fill"]
-            and operation in ("write", "private_store", "slot_store", "swap")
+            and (
+                operation in ("write", "private_store", "slot_store", "swap")
+                # A load reserves its page's block too, since that file is open with O_RDWR.
+                or (operation == "slot_verify" and call.arguments[2] == "load")
+            )
         ):
             continue
         if error == "ESTALE" and stale_rename_count < 3 and may_be_refused_move(call, calls):
