@@ -15,3 +15,6 @@
 **What remains.** If a program holds the lock when the outage begins, the daemon needs a thread to wait in the kernel's queue. Without one it tries every 100 ms, so programs that take turns can keep the lock, as `access/cut_off_daemon_at_thread_limit_lets_holders_alternate` shows.
 
 **Test.** `access/cut_off_daemon_at_thread_limit_grants_flock`.
+
+**Attempt at the remainder.** [This patch](flock-waiter-for-each-directory.patch) creates the waiting thread together with the descriptor, and that script passed 2 of 2 runs.
+With 1,000 open directories, the daemon then had 1,035 to 1,038 threads instead of 35 or 36. Programs that only open directories would drive it to the limit that causes this bug. A waiter blocks in one `flock`, so directories cannot share one. It was not kept.

@@ -33,3 +33,7 @@ That is two more round trips on the main job, whose cache entries nobody finds b
 | Report the latest time plus a small part of each other recent shard's time | That rises at every change, and costs writers nothing. But it can lie milliseconds ahead, and a host stamps later than each time that it has seen, so the lead would accumulate |
 
 **Test.** `core/briefly_delayed_rename_keeps_directory_time`, an expected failure.
+
+**Second attempt.** In [this patch](directory-time-with-versions.patch), `stat` adds the low 8 bits of each shard's version to the latest time, as nanoseconds. Writers pay nothing, and it also covers a death after the commit and a group of evictions.
+The script passed 3 of 3 runs. Of 600 delayed renames, all had left the time equal. With the patch none did, but 6 and 4 in two runs set it *back*, because a version's low bits wrapped.
+A program that compares the order of times then gets a new wrong answer. More bits make that rarer, but move the time further into the future. It was not kept.

@@ -24,3 +24,6 @@ But no supported tool writes a bare `xx/DIGEST`: Bazel puts `ac` or `cas` above 
 
 A cache of another program in the bare layout now needs `cache create --independent`. Its files that were frozen earlier stay immutable.
 Tests: four rows of `cache_entry_paths.h`, and `regressions/operations/budget_evicts_other_data_in_cache_layout`.
+
+**What remains, and the attempt.** `operations/budget_evicts_other_data_in_bazel_layout` stores the archive's file and a cache entry with the same function, so no rule without a declaration can keep one and evict the other.
+[This patch](no-cache-layouts.patch) requires the declaration, by recognizing no layout. The script's tree, with a budget of 16 MiB, then evicted nothing, and its pool gave ENOSPC within 14 s. It was not kept.

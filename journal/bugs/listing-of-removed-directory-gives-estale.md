@@ -42,3 +42,9 @@ And a concurrent repair can attach that node again just before, so that its prog
 Both are worse than an ESTALE. A safe version must exclude repairs of the node, and refuse a node with a mount below it. The script is an expected failure.
 
 **Tests.** In `tests/regressions/access`, `unprivileged_daemon_fails_listing_of_recreated_directory` and `cut_off_daemon_grants_flock_of_removed_directory` gave ESTALE without the fix.
+
+## An attempt to keep the name
+
+[This patch](removed-directory-keeps-its-name.patch) looks the node up under its former name, and `removed_directory_has_internal_name_in_proc` passes. But a new directory can have that name, and the kernel has one entry for each name.
+In two runs of `unprivileged_daemon_fails_listing_of_recreated_directory`, 3% to 55% of the listings gave ESTALE again, depending on the replacement. It was not kept.
+Falling back to the node's name would need a check that the former name is free, and by reading, a `mkdir` just after that check would lose its entry and the mounts below it.

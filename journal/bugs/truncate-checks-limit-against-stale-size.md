@@ -24,3 +24,6 @@ A prototype also refreshed whenever the parent was not the root. By reading, a r
 **What remains.** If the daemon may not trace the caller, the old size applies until the mount's first refresh or mapping, and again after the kernel has evicted the hidden directory.
 
 **Test.** `core/truncate_checks_limit_against_stale_size`. `access/truncate_of_untraceable_process_checks_stale_size` shows what remains.
+
+**Attempt at the remainder.** The daemon now looks the hidden directory up at its start, so the bug needs an eviction of that entry. With [this patch](lookup-always-refreshes-size.patch), each such LOOKUP refreshes the size, and the script passes.
+But an `unlink` in the root then waits for its own lock: 2.10 to 2.11 s in three runs, instead of at most 2 ms. Restricting that to untraceable callers would leave the stall to each of them, since their `unlink` and `truncate` send the same LOOKUP. It was not kept.

@@ -35,3 +35,9 @@ Repeating the scan after any move in the pool was simpler, and would have multip
 The first version took a directory below a mount point for a missed one, and would have failed beside any rename.
 
 Tests: the two scripts, `PruneMoveTest` and `ListInodeVersionsTest`.
+
+## An attempt at another user's entries
+
+[This patch](../bugs/prune-sees-all-inodes.patch) gives a user the same table scan as root. `unprivileged_prune_misses_moved_entry_of_other_user` then passed 2 of 2 runs, and had failed 2 of 2.
+But every user could read the times, the origins and the directory structure of all private directories, and `ListInodeVersionsTest.UserSeesOnlyTheNumbersOfOtherUsersFilesBelowTheDirectory` failed. It was not kept.
+Hashes in place of the times, only for the pruned directory's tree, were not built. They would still show that tree's structure and activity, and leave the bug outside trees.

@@ -32,4 +32,6 @@ EEXIST with `RENAME_NOREPLACE` arises in the same way.
 - For EEXIST, the two lookups are those of any publication onto an existing name.
 
 So each such publication would pay an inspection of its caller or one more read of the pool, under the directory's lock. A check for a file followed by a directory would be cheap, but would close only EISDIR, with one more guess about callers. It was not built.
+[A check for every pair of names](../bugs/rename-checks-source-again.patch) was built later. In three runs, the script got no EISDIR or ENOTDIR instead of 636 to 1,029, but up to 19 ESTALE.
+On a memory server, the median rename between two directories took 874, 732 and 763 µs instead of 390, 344 and 317, at a load average above 100. That is a publication of the main job, so it was not kept.
 The case in which both names are [the same file](../bugs/racing-noreplace-rename-sees-both-names.md) is fixed, since the equal inode shows it at no cost.

@@ -6,19 +6,19 @@ The classes and attempts are recorded by area: [names](leads-of-names.md), [page
 
 ## Possible losses and wrong answers
 
+[The audit](../bugs/README.md) has the proof or the attempt for each.
+
 - After 2 s without the inode's lock, a refresh [assumes](../mount/mount-timeouts.md) that the kernel has applied an earlier reply. A starved thread reached only 0.47 s (run).
 - After a request thread has stopped for 5 s, a later part of an asynchronous append can [overwrite what another host appends](../bugs/later-part-of-append-overwrites-data.md#a-stopped-thread) between two requests of the daemon. An append before the stop is kept (run).
 - Once slots or threads have run out, a `write` [returns before its pages are dropped](leads-of-pages.md#a-write-at-the-thread-limit) (run). No mapping showed old bytes on Linux 7.3, and waiting instead deadlocks the mount.
 - These were tried, and not reproduced: ENOENT from a lookup [during `mount --replace`](../bugs/replace-propagates-into-sandboxes.md#limits), an old size from `lseek` after a delayed lookup, and a queued asynchronous write that confirms a later truncation too early.
 - [Some writers](../bugs/program-of-earlier-writer-is-unprotected.md) do not keep a program from starting. Their next change gives ETXTBSY.
 - A directory's times can also [miss a change](../bugs/delayed-change-keeps-directory-time.md) whose host dies just after the commit, or that belongs to a group of evictions.
-- After two crashes of both replicas, a copy from the first that is written into the same inodes [is not noticed](../bugs/restored-replicas-serve-without-notice.md).
 - The first join [cannot notice](leads-of-servers.md#an-older-server-on-another-machine) a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant.
 - On a mount that presumes lookups, a `rename` can replace a file although an SELinux policy forbids its `unlink`. [The attempt with Landlock](leads-of-other-areas.md#a-security-module-after-a-presumed-lookup) missed no check, and SELinux needs a policy for the whole machine, so it was not run. `--presume-lookups=no` avoids it.
 - A forced promotion is [not noticed](../bugs/restored-file-serves-beside-outdated-partner.md#the-sole-file) by its stopped partner if the promoted file is then lost.
 - The [pool time](../core/pool-time.md#stepping-back) can step back by more than a day.
 - Two paths fit two layouts each. `ac/ac/acac…` is [no entry](../bugs/git-lfs-objects-are-evicted.md), and beside a directory `ROOT/cas/cas`, `ROOT/cas/ac/ac…` is [an action result](../bugs/bazel-root-named-cas-refuses-results.md), whose digest is not checked (run).
-- A `GET` without a `Range` can send the new version of a mutable file under the old `ETag`, if the writer restores its time or removes its name (run once). The body is of one version.
 
 ## Calls that fail or wait
 
@@ -70,7 +70,6 @@ The classes and attempts are recorded by area: [names](leads-of-names.md), [page
 - Each stalled upload, and each stalled download of up to 2 MiB, keeps up to 4 MiB in the daemon until the idle timeout. `poolfs go-cache` holds a whole output in memory.
 - `machine add` does not notice beforehand that a target's port is in use. The move then waits, and that server cannot restart (seen once, without a script).
 - In a durable ring, the stall timeouts of one disk's files add up, so a call can take 4 s (2 of 6 stalls).
-- `tests/history/run POOLFS replicated --size=200M --fill=yes` reports an unexpected EFAULT on the full pool, also with 6fea724f. The cause was not examined.
 
 ## Not tested
 

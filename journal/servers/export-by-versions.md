@@ -79,3 +79,9 @@ The manual had these details at 3dff1cef, and now has a summary.
 - A pinned directory keeps its owner and mode. If it only lacks permissions that the stream has, `import` names it, continues, and exits with status 1. Any other difference ends the import.
 - A directory that `prune` removes meanwhile is created again for its next file.
 - A cache tree cannot be imported onto a directory that is already part of another tree.
+
+## An attempt at the renamed link
+
+[This patch](../bugs/export-verifies-every-link.patch) deletes both exceptions for a file that is linked continually: the limit of three walks, and the acceptance after a new link.
+`export_omits_renamed_link_beside_new_links` still showed its bug in 4 of 4 runs, and in 2 of 2 with only the first deleted. By reading, the file is complete once the stream has as many names as its lowest link count, and a sandbox's name counts like any other.
+Only an identity that a link keeps across a rename could tell them apart, and a name's record has none. It was not kept.
