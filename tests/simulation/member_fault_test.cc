@@ -154,14 +154,14 @@ class MemberFaultTest : public testing::TestWithParam<uint32_t> {
     return publication;
   }
   // Gives that name an inode on another member. So a commit that replaces it writes both members,
-  // and raises a high-water mark.
+  // and raises a high-water mark. The victim has never seen the name.
   static void publish_inode_on_other_member(Scenario& scenario) {
     const Operation publication = make_publication_on_member(scenario);
     InodeNumber inode{};
     do {
-      scenario.execute_checked(scenario.victim, publication);
+      scenario.execute_checked(scenario.survivor, publication);
       inode = scenario
-                  .execute_checked(scenario.victim,
+                  .execute_checked(scenario.survivor,
                                    make_operation(kLookup, publication.inode, publication.name))
                   .outcome.attributes.inode;
     } while (scenario.cluster.get_layout().get_home_partition(inode) == PartitionIndex{GetParam()});
