@@ -1,6 +1,7 @@
 # Review of the tests that changed when partitions became the default
 
 A reader who wrote none of the changes compared `tests/`, `specs/` and `.ci/` at d8e12810 with c3a5f1db. A row says so if a test was run; the other verdicts come from reading.
+A [second review](#second-review) covers the later changes.
 
 ## Weaker, and repaired
 
@@ -16,6 +17,8 @@ The restored comparison of bytes at first failed in 58 of 75 runs, always at the
 Apart from the batch counters, one word changed, from 0 to 16: the host's count of hazard slots in that partition. Its late CAS only raises an upper bound. The test now opens the file once before the sweep.
 
 ## Weaker, and not repaired
+
+The second review has [repaired or decided](#the-five-weakenings-that-were-left) each of these.
 
 | Test | Weakening | Possible repair |
 |---|---|---|
@@ -58,3 +61,50 @@ That is a change of the product, and the result is still above 7/8 of what is us
 
 The only change of a promise in `docs/guarantees.md` relaxes a limit of P5. But users of a striped pool must now convert, and lose three things that the changelog did not name:
 P5's limit on one file's reserved blocks, the calls after a timed-out write, and the immediate detection of lost file data. The changelog names them now.
+
+## Second review
+
+Another reader, who wrote none of the changes, compared `tests/`, `specs/`, `.ci/` and the sanitizer options from d8e12810 to f080196b, and read the first reader's repairs.
+Each repaired test passed at least 30 times in a row on a loaded machine, in the release build. Nobody else has checked these repairs.
+
+### Weaker, and repaired
+
+| Test | Weakening | Repair | Seeded defect that fails it |
+|---|---|---|---|
+| `access/truncate_of_untraceable_process_checks_stale_size` (fbb427ab) | It got the mark `race`, without a stated reason. It had no race: it missed its bug in 12 of 12 runs, since the daemon now looks up its hidden directory at its start | It drops that entry and waits for the FORGET. The mark is gone | The open bug, in 30 of 30 runs |
+| `MemberFaultTest.RolledBack` (fbb427ab) | The victim itself published the name in the new set-up, so its read was no longer that of an unknown name | The survivor publishes it. The rest of the change is as strict: it makes the commit write two members | `partition-write-raises-no-mark`, for all three members |
+
+### The five weakenings that were left
+
+| Test | Result | Seeded defect that fails it |
+|---|---|---|
+| `PartitionRollbackTest` | `UnnoticedRollbackTest` loses a confirmed rename or write of one partition. A new host must find the earlier state, `fsck` no error, and the first host EIO. The window itself remains | `accept_run()` accepts a shorter history: 6 of 6 cases |
+| `PublishBesideEvictionsTakesAtMostTwoBatches` | A second case rotates the names over three partitions, with the same limit. In 300 runs, 36 or 37 of 41 samples met it, and 33 must | No background refill. The case with one partition **passes** with that defect |
+| `RemovedEntriesShareTheirReclamation` | Likewise. 40 batches in each of 300 runs, and 41 are allowed | One inode for each transaction: 94 batches |
+| `replica_files_of_version_1_1_open_whole` | Restored, with a `--peer` pair that release 1.1.0 wrote | A replica record without a check code counts as damaged |
+| `mount_after_crash_fails_during_failover` | Unchanged, and it still has its trigger. The fixes of the other scripts were not reverted | The revocation is tried once: 5 of 5 runs |
+| `MetadataCallsContinueAfterAnAbandonedWrite` | **Not repaired:** the product lacks the behaviour, as the manual says. A write's commit can now be on the unreachable member, and P2 forbids that it takes effect after a later call | |
+
+Rotation is still more regular than a hash, with which the two counts vary beyond their limits.
+
+### The harness's waits
+
+Neither hides a bug. The six scripts that wait 20 s for a mount test imports, replacements and a closed standard stream, and none of their bugs is a slow mount.
+An expired wait was a set-up error before too. A poll of 20 ms acts sooner after its condition than one of 50 ms, which was just as free to act at once, and the deadlines are by the clock.
+
+### As strict as before
+
+| Change | Verdict |
+|---|---|
+| `FullPartitionTest` (fbb427ab) | The old workload no longer fills a partition, since its directory overflows: run, it evicts nothing. Same limits. It fails if eviction ignores which partition lacks space: 0 of the old files remain, and 70% must |
+| `HostRecordTest.StatusWordWithALowerSequenceIsSkipped` | Stricter: it now requires a sequence that can be lowered |
+| `WriteBurstTest`, and the simulator's overlapping delays | An upload replaces a publication, with the same limit of 50 and less room: 39 and 33 batches for 35 and 30. Without the handling of bursts, 231 and 95. No fault test sets a delay, so their random draws are the same |
+| `link_into_root_waits_for_refresh` | Waits for its precondition. It fails without the fix. The wait is now in the harness |
+| `ring_test.cc`, `run-readme-examples`, `machine_test.cc`, `volatile_disk.py`, `FaultProxy` | Only further assertions, tests or faults |
+| `wait_for_open_file_count` in three mount tests, `KernelRaceTest`, `OutageEndTest` | They wait for a precondition, or for the other host after the call under test. Same assertions |
+| `intercept_tls_get_addr=0` | The leak check no longer scans dynamic TLS blocks for pointers, which can add a report but hides no leak |
+| `tests/history/recorder.py` and `checker.py`, the Spin models, the scripts that name a page | Comments and paths |
+| Two refreshed defect patches | The same defects |
+| The first reader's repairs (21f4a80a, b87d2345) | Stricter than what they replaced |
+| Shorter removal logs (b8a188b9) | The required count of `exhaust-records` follows from the heaps' capacities, and the logs' length is no input of it. The earlier fall to 2,352 files stands |
+| Fewer default entries on a disk (d5ccf51a) | Only above 4 GiB. The fault tests' pool has 1 GiB |
