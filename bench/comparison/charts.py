@@ -12,8 +12,6 @@ COLORS = {"poolfs": "#1565c0", "floor": "#ef6c00"}
 OTHER_COLOR = "#9e9e9e"
 P99_PANELS = {f"{name}_p99": f"{name} p99, µs" for name in ("publish", "hit")}
 CLOSED_LOOP_PANELS = {"per_second": "operations per second", **P99_PANELS}
-FARM_PANELS = {f"{name}_{quantile}": f"{name} {quantile}, ms"
-               for name in ("hit", "publish") for quantile in ("p50", "p99")}
 
 
 @dataclass(frozen=True)
@@ -29,15 +27,14 @@ CHARTS = [
           CLOSED_LOOP_PANELS),
     Chart("loopback.png", "8 hosts over loopback TCP, closed loop", {"loopback.": ""},
           CLOSED_LOOP_PANELS),
+    Chart("saturated.png", "8 hosts with 16 HTTP clients each, full pool", {"saturated.": ""},
+          CLOSED_LOOP_PANELS),
+    Chart("builds.png", "Whole builds on 8 hosts at 11,000 requests per second", {"builds.": ""},
+          {"build_p50": "build p50, µs", "build_p99": "build p99, µs"}),
     Chart("peak.png", "48 hosts on shared memory at 20,000 operations per second, pool 90% full",
           {"peak.": "", "faults.": ", with faults"}, P99_PANELS),
     Chart("ccache.png", "Time that a ccache hit adds at a round trip of 0.4 ms", {"link.": ""},
           {"first_hit_ms": "first hit, ms", "repeated_hit_ms": "repeated hit, ms"}),
-    Chart("farm-peak.png", "48 hosts and 8 servers at 20,000 operations per second",
-          {"farm-peak.": "", "farm-faults.": ", with faults"}, FARM_PANELS),
-    Chart("farm-throughput.png", "48 hosts and 8 servers, closed loop",
-          {"farm-medium.": ", 37 kB", "farm-small.": ", 3 kB"},
-          {"per_second": "operations per second", "hit_p99": FARM_PANELS["hit_p99"]}),
 ]
 
 

@@ -8,9 +8,8 @@ from .results import Results
 # The systems of the experiments "mapped" and "loopback".
 THROUGHPUT_ROWS = {
     "poolfs mount": ("poolfs-dev", "poolfs-tcp-dev"),
-    "poolfs mount, pinned cache tree": ("poolfs-dev-pinned", "poolfs-tcp-dev-pinned"),
     "poolfs over HTTP": ("poolfs-http", "poolfs-tcp-http"),
-    "The same with two copies": ("", "poolfs-replicated-http"),
+    "With two copies": ("", "poolfs-replicated-http"),
     "MooseFS": ("", "moosefs"),
     "nginx": ("", "nginx"),
 }

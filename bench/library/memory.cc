@@ -1,4 +1,4 @@
-// The machine's unit costs, from which the rooflines in docs/reference/performance.md follow.
+// The machine's unit costs, from which the rooflines in journal/speed follow.
 #include <atomic>
 #include <cstring>
 #include <random>
