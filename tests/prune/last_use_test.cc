@@ -20,11 +20,12 @@ TEST_P(PruneUseTest, ReadAndExecutionUpdateAccessTimeUnlessNoAtime) {
       cat read > /dev/null
       dd if=no_atime iflag=noatime of=/dev/null status=none
       ./executed
-      find executed -amin -600
-      cd "$2"
-      find read no_atime unused -amin -600)",
-                                               {get_cache(0), get_cache(1)});
-  EXPECT_EQ(output, "executed\nread\n");
+      find executed -amin -600)",
+                                               {get_cache(0)});
+  EXPECT_EQ(output, "executed\n");
+  cluster_->wait_for_open_file_count(0);  // A remote host saves an access at the RELEASE.
+  EXPECT_EQ(run_shell_checked(R"(cd "$1"; find read no_atime unused -amin -600)", {get_cache(1)}),
+            "read\n");
 }
 
 TEST_P(PruneUseTest, FilesThatWereOnlyReadAreKept) {
