@@ -113,3 +113,28 @@ the remote hosts to expire. An expired host's hazard slots are ignored, and an `
 Under ASan, `GrpcListenerTest.ReloadsTheCertificate` printed `PASSED` and exited with 1, without a report. Run directly, it failed so in 4 of about 50 runs, with "Tracer caught signal 11".
 I first suspected gRPC's threads at the exit. It is a known fault of the sanitizer's runtime: its interceptor of `__tls_get_addr` assumes a header of an old glibc before any block at a certain offset in its page.
 With `intercept_tls_get_addr=0`, 120 of 120 runs passed. The leak check stays on.
+
+## Delayed RELEASE and FORGET
+
+`KernelRaceTest.EarlierDescriptorWaitsForTheReportOfAProgramsExit` failed once in a whole run. A temporary patch of the dispatcher then delayed a quarter to all of the RELEASE, RELEASEDIR and FORGET
+requests by 15 to 200 ms, and let other requests overtake them. A preloaded library also stalled single threads for up to 200 ms at their start, after a wait, and around socket calls.
+About 10,000 tests and scripts ran so, confined to 10 cores.
+
+| Test | Cause | Change |
+|---|---|---|
+| `EarlierDescriptorWaits...`: 8 of 8 runs | The set-up's handle awaited its RELEASE, so `chmod` marked its host as a writer. `execve` retries then, but the test calls `mark_running` directly | It writes the file through the library |
+| `HandleOfARemovedFileIsStale` | A file that awaits its RELEASE is not freed | It waits until no file is open |
+| `HolesThatWereCachedBefore...` | Beside an unreleased `O_RDWR` handle, loads reserve blocks | The same |
+| `ReadAndExecutionUpdateAccessTime...` | A remote host saves the access at the RELEASE | The same |
+| `ReplacedStatisticsFile...NearlyFullPool` | Removed files keep their blocks until their RELEASE | It waits for that of the reserve. It still fails if a third of all are delayed, and not with 5% |
+| `DirectoryPerEntryKeepsItsCapacity` | By reading, `prune` evicts further entries while removed directories await their RELEASEDIR | None. It too passes with 5% |
+| `link_into_root_waits_for_refresh`: 31 of 40 runs | The daemon learns by a FORGET that the kernel has dropped its hidden directory. Before that, the link still waits for 2 s, and succeeds | It waits for the FORGET in the metrics |
+| `OutageEndTest` | It read through a second host that had not yet reconnected | It waits for that host |
+| `racing_uploads_evict_half_of_full_pool` | Two bugs: [a late upload's copy](../bugs/late-racing-upload-stores-a-copy.md), and [doubled eviction steps](../bugs/missed-probes-double-eviction.md) | None |
+| `EmptyServerWithAnotherListRejoins...` | [A bug](../bugs/assumed-replica-exits-after-the-table.md) | None |
+| `WrongPeerIsNamed` | [A bug](../bugs/earlier-server-exits-for-a-wrong-peer.md) | None |
+| `BrokenCommitTest.ServerCrashInsideTheBatch`, twice | By reading, `RetryTimer` sums the failures of consecutive calls whose cut batches had committed, and reached 15 s. The test took 64 s instead of 2 s | None |
+| `CacheTreeMemberFaultTest.Paused`, once | The sweep ended after 4 of 10 faults, probably by a stall above its timeout of 100 ms | None |
+| `WriteIsDelayedWhileItsHostEvicts...`, once | Not confirmed. By reading, the hook was set in the middle of a round. 300 runs of the suite's tests with stalls of 20 ms passed | None |
+
+`RepeatedWaitsAddNoThreads` counted the threads of the patch. The tests of `poolfs run` served no call beside the second preloaded library, and the longest sweeps exceeded their timeouts.

@@ -14,6 +14,8 @@ namespace {
 // Each step takes twice as many orphans as the previous one. Smaller steps fragment the data heap.
 constexpr size_t kFirstStepSize = 96;
 constexpr size_t kFirstEvictionStepSize = 32;
+// With over 1 / kScannedFreeDivisor of the blocks free, a bitmap scan precedes a second step.
+constexpr uint64_t kScannedFreeDivisor = 32;
 
 // Each retry_*() returns true once the operation has its result.
 class SpaceSearch {
@@ -110,8 +112,21 @@ class SpaceSearch {
              {exhausted_heaps_[Heap::kData], get_partitions()}, step_size));
          step_size = std::min(2 * step_size, kSlotsPerHazardScan)) {
       if (retry_operation()) return true;
+      // The random probes can miss free blocks that are adjacent, and each miss doubles the step.
+      if (skips_full_scan_ && exhausted_heaps_[Heap::kData] && TRY(has_many_free_blocks())) {
+        skips_full_scan_ = false;
+        if (retry_operation()) return true;
+      }
     }
     return false;
+  }
+
+  Result<bool> has_many_free_blocks() const {
+    const auto usages = TRY(load_partition_usage(writer_.worker.connection, get_partitions()));
+    return std::ranges::all_of(usages, [](const PerHeap<Usage>& usage) {
+      const Usage& blocks = usage[Heap::kData];
+      return blocks.capacity - blocks.used > blocks.capacity / kScannedFreeDivisor;
+    });
   }
 
   Result<bool> retry_with_retained_names() {

@@ -207,6 +207,31 @@ TEST_P(EvictionTest, WriteToAFullPoolEvictsFewEntriesOfASmallTree) {
   }
 }
 
+// The free blocks are adjacent, so the random probes of a new host often miss them.
+TEST_P(EvictionTest, LargeWriteEvictsAtMostOneStepWhileManyBlocksAreFree) {
+  constexpr size_t kSize = 256 << 10;
+  constexpr size_t kMaxStepSize = 16;  // For a tree of up to 2,048 entries.
+  create_pool({.size = 8 * kPoolSize, .format = {.max_hosts = 64}});
+  create_tree("cache", 8 * kPoolSize);
+  const Usage blocks = REQUIRE(first_->get_space_usage({})).data_blocks;
+  const size_t entry_count = blocks.capacity * 88 / 100 * kBlockSize / kSize;
+  const TestHost filler = pool_->join_mapped_host({.has_maintenance_thread = false});
+  for (int round = 0; round < 20; ++round) {
+    publish_entries(filler, "cache", entry_count - count_names("cache"), kSize);
+    REQUIRE(filler->run_maintenance());
+    const TestHost host = pool_->join_host({.has_maintenance_thread = false});
+    REQUIRE(host.write_file("cache/empty", ""));
+    REQUIRE(host.unlink("cache/empty"));
+    REQUIRE(host->run_maintenance());  // After a change, this finds the budget.
+    const size_t previous_count = count_names("cache");
+    const std::vector<std::byte> content(kMaxWholeFileSize);  // It takes one transaction.
+    REQUIRE(host->publish_file({}, kRootInode, "large", 0644, content));
+    ASSERT_LE(previous_count - count_names("cache"), kMaxStepSize) << "in round " << round;
+    REQUIRE(host.unlink("large"));
+    REQUIRE(host->reclaim_space());
+  }
+}
+
 // Runs a hook whenever the thread "evictor" reads the clock, and sums the sleeps of each thread.
 class EvictorHookEnvironment final : public SkewedEnvironment {
  public:
