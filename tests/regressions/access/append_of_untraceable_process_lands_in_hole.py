@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One host has an empty file open. The other writes its second block. A process that the daemon may
 not trace appends on the first host with RWF_APPEND, and the other then writes the first block. The
-appended record must be at the end of the file (MNT5, B1). The call is repeated after EAGAIN.
+appended record must be at the end of the file. The call is repeated after EAGAIN.
 untraceable_steps.py describes the users and the options.
 """
 import functools

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A remote host opens a directory, and at once loses its server. Its daemon can create no further
-thread, and each of its request threads waits for the server. The host must then refuse the flock
-(LCK7). With --control, no request waits.
+thread, and each of its request threads waits for the server. The host must then refuse the flock.
+With --control, no request waits.
 """
 import os
 import resource

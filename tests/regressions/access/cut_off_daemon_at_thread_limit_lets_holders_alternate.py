@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A remote host loses its server while a program holds the flock of a directory. Its daemon can
-create no further thread, and two programs take turns at the lock. The host must stop granting it
-(LCK7). With --control, the daemon can create threads.
+create no further thread, and two programs take turns at the lock. The host must stop granting it.
+With --control, the daemon can create threads.
 """
 import fcntl
 import os

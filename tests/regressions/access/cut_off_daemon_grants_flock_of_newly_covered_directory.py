@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A remote host's daemon is not root. Within a second, a process opens a directory, passes its
 descriptor on and exits, a mount covers the path, and the server stops. The host must then refuse
-the flock (LCK7). With --control, no mount covers the path.
+the flock. With --control, no mount covers the path.
 """
 import os
 import socket

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A remote host's daemon is not root. A process that it may not trace removes its working
 directory, which a second host has open, and then opens it. The open must succeed, and change
-neither ".." nor the error of getcwd(). Once the server stops, the host must refuse the flock
-(LCK7). With --control, the directory is not removed.
+neither ".." nor the error of getcwd(). Once the server stops, the host must refuse the flock. With
+--control, the directory is not removed.
 """
 import os
 import socket

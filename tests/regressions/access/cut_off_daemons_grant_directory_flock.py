@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Remote hosts with several kinds of daemon open directories, and at once lose their server beyond
-the lease. Each host must then refuse the flock of each directory (LCK7), and grant it after the
-outage. With --control, there is no outage.
+the lease. Each host must then refuse the flock of each directory, and grant it after the outage.
+With --control, there is no outage.
 """
 import fcntl
 import os

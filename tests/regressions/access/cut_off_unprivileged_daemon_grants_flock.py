@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Remote daemons that are not root have had a directory open for a while. Then its path changes as
 in CASES, and the server stops. A host that maps the pool takes each flock. The remote hosts must
-refuse it (LCK7). With --control, the paths do not change.
+refuse it. With --control, the paths do not change.
 """
 import contextlib
 import fcntl

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A request with an empty Bearer token gets 401, and the mount keeps working (SEC8).
+"""A request with an empty Bearer token gets 401, and the mount keeps working.
 
 A client whose token variable is unset sends "Authorization: Bearer ". With --control it sends a
 wrong token instead.

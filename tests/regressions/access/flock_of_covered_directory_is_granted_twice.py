@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A process works in a directory, which a mount then covers or which is removed. Its flock must
-exclude another host, and pass between the hosts (LCK7). Only if the daemon may not trace the
-process, the open may give ENOLCK instead. With --control, the directory keeps its path.
+exclude another host, and pass between the hosts. Only if the daemon may not trace the process, the
+open may give ENOLCK instead. With --control, the directory keeps its path.
 """
 import fcntl
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A local HTTP client has the access of its user, with the groups of the user database (SEC9).
+"""A local HTTP client has the access of its user, with the groups of the user database.
 
 User nobody is not in group root, so it can read a file of root:root with mode 0604 in a directory
 with mode 0705, on the mount and over HTTP. With --control the modes are 0644 and 0755.

@@ -2,7 +2,7 @@
 """One host has an empty file open, and the other writes 4 MiB. A process that the daemon may not
 trace appends 2 MiB on the first host, with AIO and RWF_APPEND. The daemon's thread that has read
 the first WRITE is then stopped for a second, as if it got no CPU. The 4 MiB must stay, and a
-positioned write must succeed if it is repeated (MNT5). With --control, no thread stops.
+positioned write must succeed if it is repeated. With --control, no thread stops.
 """
 import os
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`mkfs --force` gives nobody access to the pool who had none before (SEC4).
+"""`mkfs --force` gives nobody access to the pool who had none before.
 
 The pool has mode 0600 and group 3000, and an ACL lets one further user open it, as after
 `setfacl -m u:2001:rw`. A member of group 3000 must stay excluded. With --control there is no ACL.

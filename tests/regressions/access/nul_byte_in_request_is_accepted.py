@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A request with a NUL byte in its path or headers is refused and changes nothing (HTTP6).
+"""A request with a NUL byte in its path or headers is refused and changes nothing.
 
 With --control the requests have %00 in the path, and the byte 1 in the headers.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""In a user namespace, an overlay whose lower directory is in the pool behaves as on tmpfs (SEC15).
+"""In a user namespace, an overlay whose lower directory is in the pool behaves as on tmpfs.
 
 Root of the namespace mounts the overlay, as a rootless container runtime does. A job then runs as
 user 5 of the namespace, and reads its own file of mode 0600. With --control the job stays root of

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A daemon that is not root has listed a directory and served a mapping. It must exit after an
-unmount, after the last close that follows a lazy unmount, and after SIGTERM (MNT2). The second
-round denies user namespaces, so that the daemon has no private mount. --control omits that round.
+unmount, after the last close that follows a lazy unmount, and after SIGTERM. The second round
+denies user namespaces, so that the daemon has no private mount. --control omits that round.
 """
 import mmap
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A peer that has not proved the token cannot end a mount for good (SEC6, NET1).
+"""A peer that has not proved the token cannot end a mount for good.
 
 While the memory server restarts, a mock without the token listens on its port for 2 s, and answers
 each hello with the refusal "pool overwritten". The mount must treat it like any stopped server, and

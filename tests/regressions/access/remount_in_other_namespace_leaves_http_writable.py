@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After `mount -o remount,ro`, the HTTP listener refuses every change (SEC3, OPS28).
+"""After `mount -o remount,ro`, the HTTP listener refuses every change.
 
 A remount makes the superblock read-only in every mount namespace. Here the command runs in a copy
 of the daemon's mount namespace, as in a systemd unit with PrivateTmp=yes. With --control it runs in

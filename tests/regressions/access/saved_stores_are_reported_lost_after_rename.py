@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Stores that rename() or link() has saved must not be reported as lost (MAP4, MAP6).
+"""Stores that rename() or link() has saved must not be reported as lost.
 
 One host stores into a mapping and publishes the file. The other host reads those stores, and then
 writes other bytes. No store follows. The first host's msync() and rename() must succeed. With

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The set-user-ID bit is cleared by the same calls as on tmpfs (SEC1, MNT16).
+"""The set-user-ID bit is cleared by the same calls as on tmpfs.
 
 The calls are chown(-1, -1) by the owner, and a write and a truncation by user 0 without
 CAP_FSETID, as in a container that drops its capabilities. With --control they are chown to the same

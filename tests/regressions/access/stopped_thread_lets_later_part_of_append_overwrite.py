@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A process that the daemon may not trace appends 2 MiB with AIO and O_APPEND, at a size that
 another host has outdated. The daemon's thread that has read the first WRITE is stopped for 8 s. The
-other host's data must stay (MNT5). With --control, no thread stops.
+other host's data must stay. With --control, no thread stops.
 """
 import os
 

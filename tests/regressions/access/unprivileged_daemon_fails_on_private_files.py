@@ -3,10 +3,10 @@
 files.
 
 Another user works on two hosts in a directory of mode 0700, with files of mode 0600. An exclusive
-flock on the directory excludes the other host (LCK7), the hosts can lock, map, unmap and unlock a
-file in turn (MAP3), stat saves mapped stores (MAP4), and getcwd follows a move by the other host
-(MNT4). Then the pool's root gets that user's group and mode 0770. After the other host's append,
-flock succeeds (LCK1), and 4 s later copy_file_range copies the whole file (MNT4).
+flock on the directory excludes the other host, the hosts can lock, map, unmap and unlock a file in
+turn, stat saves mapped stores, and getcwd follows a move by the other host. Then the pool's root
+gets that user's group and mode 0770. After the other host's append, flock succeeds, and 4 s later
+copy_file_range copies the whole file.
 
 With --control everyone may read and search. A daemon that asks for a capability gets it.
 """

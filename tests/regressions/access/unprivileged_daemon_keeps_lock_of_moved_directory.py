@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The daemons are not root. Host A has a directory open, without a lock. Host B moves it to another
-parent, and A looks up the new path while it renames unrelated files. B must get the flock (LCK7).
-With --control, no unrelated file is renamed.
+parent, and A looks up the new path while it renames unrelated files. B must get the flock. With
+--control, no unrelated file is renamed.
 """
 import fcntl
 import os

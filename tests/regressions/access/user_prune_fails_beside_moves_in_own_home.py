@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A user prunes an idle cache tree with --created-by. Outside it, another host keeps moving
-a directory of that user between two old directories of that user, below a `home` of root. prune
-must exit with 0 (TREE12, docs/guide/prune.md). With --control, `home` is the user's too.
+"""A user prunes an idle cache tree with --created-by. Outside it, another host keeps moving a
+directory of that user between two old directories of that user, below a `home` of root. prune must
+exit with 0 (docs/guide/prune.md). With --control, `home` is the user's too.
 """
 import os
 import shutil

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A program without memory errors must pass Valgrind under `poolfs run` too (RUN1).
+"""A program without memory errors must pass Valgrind under `poolfs run` too.
 
 The program calls access() on a file of the mount, with a path from strdup(). With --control it
 runs without `poolfs run`. Needs gcc and valgrind.

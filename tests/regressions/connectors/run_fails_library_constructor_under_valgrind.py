@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A program without memory errors must pass Valgrind under `poolfs run` too (RUN1, RUN3).
+"""A program without memory errors must pass Valgrind under `poolfs run` too.
 
 The constructor of one of its shared libraries, which precedes that of a preloaded library, calls
 access() on a file of the mount. With --control it runs without `poolfs run`. Needs gcc and

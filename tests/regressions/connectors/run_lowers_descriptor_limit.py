@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Under `poolfs run`, a process must be able to open RLIMIT_NOFILE descriptors (RUN1).
+"""Under `poolfs run`, a process must be able to open RLIMIT_NOFILE descriptors.
 
 A process with the usual limit of 1,024 makes 40 lookups on the mount, and then opens a file until
 EMFILE. With --control it runs without `poolfs run`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Appends of several hosts into a range of fallocate(KEEP_SIZE) must succeed on a full pool (LIB6).
+"""Appends of several hosts into a range of fallocate(KEEP_SIZE) must succeed on a full pool.
 
 Each append is block-aligned, so it is the first write to each of its blocks. With --control the
 hosts append one after another.

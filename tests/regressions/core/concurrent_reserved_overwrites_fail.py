@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Hosts that overwrite a range of fallocate() on a full pool must not get ENOSPC (LIB6).
+"""Hosts that overwrite a range of fallocate() on a full pool must not get ENOSPC.
 
 Each host writes its own 16 MiB of one file once, in calls of 1 MiB, through a new descriptor. With
 --control they write one after another.

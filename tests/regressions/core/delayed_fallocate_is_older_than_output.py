@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An fallocate() that extends a file after another host's build needs a later time (TIME1).
+"""An fallocate() that extends a file after another host's build needs a later time.
 
 A remote host's link holds one of the last four requests of the call for 2.5 s. After 2 s
 another host writes `output`, and still finds the old size. With --control the call is ftruncate().

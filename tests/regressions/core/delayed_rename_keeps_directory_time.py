@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A rename that changes a directory's listing must change its times (TIME1, TIME3, P2).
+"""A rename that changes a directory's listing must change its times (P2).
 
 A remote host's link carries no traffic for 2 s, from the commit of its rename() on. Another host
 publishes a file after 1 s, and takes the directory's times and listing after 2 s. With --control

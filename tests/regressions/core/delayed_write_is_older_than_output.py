@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A write that commits after another host's build must not be stamped before its output (TIME1).
+"""A write that commits after another host's build must not be stamped before its output.
 
 A remote host's link carries no traffic for 3 s, from the data of its pwrite() to `input` on. After
 2 s another host reads the old content, writes `output`, and reads the old content once more. The

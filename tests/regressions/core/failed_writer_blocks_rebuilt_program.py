@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A host that stops while it writes a program must not keep others from running it (B3, P3).
+"""A host that stops while it writes a program must not keep others from running it (P3).
 
 A remote host is paused during `cp tool POOL/tool`, with the default lease of 120 s. Another host
 repeats the copy, and starts the program. With --control the pause follows the close(). With

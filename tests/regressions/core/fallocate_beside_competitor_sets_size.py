@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An fallocate() that gives ENOSPC must not set the file's size (B5, P5, LIM1).
+"""An fallocate() that gives ENOSPC must not set the file's size (P5).
 
 One host allocates most of the pool for an empty file. Another keeps truncating it to 0, and takes
 the space for a file of its own. With --control the other host does not truncate.

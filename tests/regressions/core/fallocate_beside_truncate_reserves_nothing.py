@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""fallocate() and another host's truncation must take effect in some order (P2, LIB6).
+"""fallocate() and another host's truncation must take effect in some order (P2).
 
 The file ends either empty, or with the size and the reservation of fallocate(). With --control the
 truncation has returned before fallocate() begins.

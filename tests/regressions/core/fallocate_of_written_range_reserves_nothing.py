@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""After fallocate succeeds, the first write to each block of the range succeeds on a full pool
-(LIB6).
+"""After fallocate succeeds, the first write to each block of the range succeeds on a full pool.
 
 A program calls posix_fallocate on an existing 1 MiB file and keeps its descriptor. A second
 descriptor does the same and is closed. Then the pool fills. The program's 4 KiB writes into the

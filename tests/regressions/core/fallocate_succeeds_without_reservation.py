@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An fallocate() that succeeds after all truncations must have reserved its range (LIB6, B5).
+"""An fallocate() that succeeds after all truncations must have reserved its range.
 
 Another host truncates the file four times during one fallocate(), and then reserves space for a
 file of its own. The allocating daemon is paused for each of those steps. The call must fail with

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A store into a range of fallocate() must not raise SIGBUS on a full pool (MAP7, LIB6).
+"""A store into a range of fallocate() must not raise SIGBUS on a full pool.
 
 One host, one process at a time: fallocate, the pool fills, pwrite to every second block, and then
 a mapping stores into the blocks that are still unwritten. With --control the pwrite calls are left

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The pool time ignores the wrong clock of one host in three (TIME1, TIME2).
+"""The pool time ignores the wrong clock of one host in three.
 
 Two hosts with correct clocks are paused for about 3 s, of a 120 s lease, while a third host mounts
 whose wall clock is 12 hours ahead. Afterwards, the two must still stamp files with the true time.

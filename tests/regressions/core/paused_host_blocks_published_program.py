@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A program that was closed and published must run although its writer then stops (B1, B3).
+"""A program that was closed and published must run although its writer then stops.
 
 A remote host writes `tool.tmp` with mode 0755, closes it, and renames it to `tool`. Its daemon is
 paused as soon as rename() has returned. Another host then starts the program. With --control the

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A program that was closed and unmapped must run although its host then stops (B1, B3).
+"""A program that was closed and unmapped must run although its host then stops.
 
 A process maps `tool` (mode 0755), closes the descriptor, stores the content and unmaps the file.
 Its daemon is paused as soon as munmap() has returned, and another host starts the program. With

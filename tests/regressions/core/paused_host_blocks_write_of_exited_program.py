@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A program that has exited must be writable although its host then stops (B3).
+"""A program that has exited must be writable although its host then stops.
 
 A remote host runs a program, and its daemon is paused as soon as waitpid() has returned. Another
 host then overwrites the program, as `cp` does. With --control the pause follows after 0.3 s. With

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A change of a directory's entries must change the directory's times (TIME1, TIME3, P2).
+"""A change of a directory's entries must change the directory's times (P2).
 
 One host publishes files by rename, and is paused. Another host then publishes a file, waits, and
 takes the directory's times and listing. If the listing changes after the first host has resumed,

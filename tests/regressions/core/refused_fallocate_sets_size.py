@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An fallocate() that gives ENOSPC must not set the file's size (B5, P5, LIM1).
+"""An fallocate() that gives ENOSPC must not set the file's size (P5).
 
 One host allocates most of the pool for an empty file, while another keeps truncating it to 0.
 Nothing else uses space. With --control the other host does not truncate.

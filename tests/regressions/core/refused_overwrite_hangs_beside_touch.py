@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A write that cannot succeed on a full pool must return, whatever other hosts do (B5, LIM8).
+"""A write that cannot succeed on a full pool must return, whatever other hosts do.
 
 The descriptor has once called fallocate(), and the file was emptied and rewritten since. Another
 host sets the file's times once a second. With --control it does not.

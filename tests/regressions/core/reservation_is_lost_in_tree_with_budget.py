@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A range of fallocate() in a cache tree with a budget must be writable on a full pool (LIB6).
+"""A range of fallocate() in a cache tree with a budget must be writable on a full pool.
 
-One host, no fault. Files outside the tree fill the pool after the fallocate(). A second
-file is written through a mapping whose pages were all stored into before the pool filled (MAP7).
-With --control the tree has no budget.
+One host, no fault. Files outside the tree fill the pool after the fallocate(). A second file is
+written through a mapping whose pages were all stored into before the pool filled. With --control
+the tree has no budget.
 """
 import mmap
 import os

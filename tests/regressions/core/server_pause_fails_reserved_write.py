@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A server's pause of 2.5 s must not fail a write into a range of fallocate() (NET1, LIB6).
+"""A server's pause of 2.5 s must not fail a write into a range of fallocate().
 
 Three hosts overwrite disjoint parts of one reserved file on a full pool, each through the
 descriptor that has reserved it. With --control the server is paused for 0.5 s instead.

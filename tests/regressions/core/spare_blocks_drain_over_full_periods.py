@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A range of fallocate() must stay writable however often the pool becomes full (LIB6).
+"""A range of fallocate() must stay writable however often the pool becomes full.
 
 One host, no fault. The first 12 of 16 reserved MiB are written in single blocks while the pool is
 full, and rewritten sequentially while it has space. Then the last 4 MiB are written for the first

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes to one reserved file must not take the spare blocks of another (LIB6).
+"""Writes to one reserved file must not take the spare blocks of another.
 
 One host, one thread, no fault. `busy` and `victim` are reserved by fallocate(), and the pool is
 filled. `busy` is overwritten with 4 KiB and 1 MiB at a time, which its second fallocate() covers.

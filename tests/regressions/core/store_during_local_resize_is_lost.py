@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While the commit of an ftruncate() of a mapped file is delayed, another host extends the file,
-and a program stores into the new bytes. They are saved, or msync fails (MAP4, MAP6). With
---control, both steps precede the ftruncate().
+and a program stores into the new bytes. They are saved, or msync fails. With --control, both steps
+precede the ftruncate().
 """
 import ctypes
 import mmap

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""truncate() must apply RLIMIT_FSIZE only if it extends the file (MNT3, MNT5, P2).
+"""truncate() must apply RLIMIT_FSIZE only if it extends the file (P2).
 
 A host has read and closed two files, and another host then resizes them. With a limit of 100,000
 bytes, the first host truncates each path to 500,000 bytes. With --control it calls stat() first.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Unlinking a file that was created after mkfs works on a pool without free records (LIM7).
+"""Unlinking a file that was created after mkfs works on a pool without free records.
 
 A build publishes 20 new files by renaming them onto names that the base image also has. Then
 empty files use up the records. Unlinking the published files must succeed: they are not files of

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One write must give a file one modification time (P2, TIME1).
+"""One write must give a file one modification time (P2).
 
 A remote host's link gets a delay of 0.6 s in each direction. Another host reads the content and the
 time of its write, and then writes `output`. After the write has returned, `input` must keep that

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Once another host's append has returned, copy_file_range through an earlier descriptor copies the
-new bytes (B2). AIO and io_uring reads use the same size. With --control, the append runs on the
-same host.
+new bytes. AIO and io_uring reads use the same size. With --control, the append runs on the same
+host.
 """
 import os
 

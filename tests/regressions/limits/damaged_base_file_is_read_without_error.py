@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A flipped bit in a file of the base image gives an error, as it does in any other file (B4,
-OPS9), and `fsck --data` reports it. With --control, no bit is flipped.
+"""A flipped bit in a file of the base image gives an error, as it does in any other file, and `fsck
+--data` reports it. With --control, no bit is flipped.
 """
 import mmap
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Like direct_read_into_changed_page_is_lost.py, but 128 later pages have unsaved stores too. The
-data must be saved, or a call must fail (B1). With --control, no other thread maps the file.
+data must be saved, or a call must fail. With --control, no other thread maps the file.
 """
 import mmap
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Like direct_read_into_mapping_is_lost.py, but the page has an unsaved store before the read. The
-data must be saved, or a call must fail (B1). With --control, no other thread maps the file.
+data must be saved, or a call must fail. With --control, no other thread maps the file.
 """
 import mmap
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Bytes that a successful read has put into a shared mapping are in the file after a successful
-msync (B1), also if another process maps that file meanwhile. The input is on a second mount, whose
+msync, also if another process maps that file meanwhile. The input is on a second mount, whose
 daemon is paused during the read. With --control, no other process maps the file.
 """
 import mmap

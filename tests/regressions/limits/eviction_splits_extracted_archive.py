@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A file of an extracted archive is no cache entry, so a budget does not evict it (B1, TREE1), even
-if its path ends like one. With --control, the archive's data files have other names.
+"""A file of an extracted archive is no cache entry, so a budget does not evict it, even if its path
+ends like one. With --control, the archive's data files have other names.
 """
 import hashlib
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""An export that exits with 0 contains each file that existed from its start to its end (B2,
-OPS20), also if a directory is moved meanwhile. With --control, no directory is moved.
+"""An export that exits with 0 contains each file that existed from its start to its end, also if a
+directory is moved meanwhile. With --control, no directory is moved.
 """
 import io
 import os

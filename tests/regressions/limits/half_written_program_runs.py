@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A program that another host has open for writing gives ETXTBSY, as on a local file system
-(MNT15). With --control, the writer is on the same host.
+"""A program that another host has open for writing gives ETXTBSY, as on a local file system. With
+--control, the writer is on the same host.
 """
 import errno
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Once another host's chown has returned, the new owner may set the file's times through an earlier
-descriptor (B2). With --control, chown runs on the same host."""
+descriptor. With --control, chown runs on the same host."""
 import os
 
 from harness.files import write_file

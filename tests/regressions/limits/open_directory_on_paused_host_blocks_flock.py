@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A paused host that has a directory open, and never locked it, does not block another host's flock
-(B3). With --control, the paused host has another directory open.
+"""A paused host that has a directory open, and never locked it, does not block another host's
+flock. With --control, the paused host has another directory open.
 """
 import fcntl
 import os

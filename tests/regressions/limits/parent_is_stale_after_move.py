@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Once another host has moved the working directory, `..` is its new parent (B2).
+"""Once another host has moved the working directory, `..` is its new parent.
 With --control, the move runs on the same host."""
 import os
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""mkdir, symlink, link and mknod of an existing name give EEXIST (P2, MNT3, MNT16), also if the
-name is a directory that another host has moved there, while a local process creates files in that
-directory's former parent. With --control, that process uses another directory.
+"""mkdir, symlink, link and mknod of an existing name give EEXIST (P2), also if the name is a
+directory that another host has moved there, while a local process creates files in that directory's
+former parent. With --control, that process uses another directory.
 """
 import collections
 import errno

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A GET of a mutable file ends early only if the file is written, or its mode or owner changes
-(HTTP5). So the whole body arrives although, during the transfer, the finished writer closes a file
-that it had preallocated, a program loads from a mapping of an O_RDWR descriptor, a hard link comes
-and goes, or an extended attribute is set. With --control, these calls precede the GET.
+"""A GET of a mutable file ends early only if the file is written, or its mode or owner changes. So
+the whole body arrives although, during the transfer, the finished writer closes a file that it had
+preallocated, a program loads from a mapping of an O_RDWR descriptor, a hard link comes and goes, or
+an extended attribute is set. With --control, these calls precede the GET.
 """
 import http.client
 import mmap

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Two hosts increment a counter under an exclusive flock on its file. The first is paused beyond
 its lease while it holds the lock, so the lock is broken, and the second increments the counter 10
-times. What the first then writes through that descriptor must be refused (LCK3), so that no
-confirmed increment is lost (LCK1, P1). The first host stores through a mapping and calls msync;
-with --control, it calls pwrite.
+times. What the first then writes through that descriptor must be refused, so that no confirmed
+increment is lost (P1). The first host stores through a mapping and calls msync; with --control, it
+calls pwrite.
 """
 import fcntl
 import mmap

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""After open and fstat, a mapping and sendfile reach the end of the file that fstat has shown
-(MNT4, P2), also if another host has extended the file before, and other processes of this host call
-access() and sendfile() on it. No write overlaps. With --control, they use another file.
+"""After open and fstat, a mapping and sendfile reach the end of the file that fstat has shown (P2),
+also if another host has extended the file before, and other processes of this host call access()
+and sendfile() on it. No write overlaps. With --control, they use another file.
 """
 import mmap
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Hosts never evict a file that is open on any host (TREE8). One host stores entries in a tree with
-a budget. Another opens old entries, sees with fstat that they have their name, and keeps them open
+"""Hosts never evict a file that is open on any host. One host stores entries in a tree with a
+budget. Another opens old entries, sees with fstat that they have their name, and keeps them open
 for 0.2 s, after which they must still have it. With --control, it opens new entries.
 """
 import collections

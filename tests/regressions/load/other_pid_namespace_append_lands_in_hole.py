@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Host A has an empty file open. Host B writes its second block. A caller outside the daemon's PID
 namespace appends on A with RWF_APPEND, and B then writes the first block. The appended record must
-be at the end of the file (MNT5, B1). The call is repeated after EAGAIN. With --control, the caller
-is in the daemon's PID namespace.
+be at the end of the file. The call is repeated after EAGAIN. With --control, the caller is in the
+daemon's PID namespace.
 """
 import os
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """During an outage of the memory server a call fails with EIO, and never answers from outdated
-state (NET2, P2, MNT3). Here another host has removed a directory before the outage, so no call on
-its name may claim that it exists. With --control, the removed name was a regular file.
+state (P2). Here another host has removed a directory before the outage, so no call on its name may
+claim that it exists. With --control, the removed name was a regular file.
 """
 import errno
 import os

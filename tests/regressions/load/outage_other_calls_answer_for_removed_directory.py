@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""In an outage, calls such as bind() and execve() must not answer from outdated state (NET2, P2).
+"""In an outage, calls such as bind() and execve() must not answer from outdated state (P2).
 
 Another host has removed a directory before the outage. Each call on its name must then fail with
 EIO, ENOMEM or ENOENT. With --control the removed name was a regular file.

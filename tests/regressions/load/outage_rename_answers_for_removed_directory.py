@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""During an outage, rename() must not answer from outdated state (NET2, P2, B1).
+"""During an outage, rename() must not answer from outdated state (P2).
 
 Another host has removed the directories `source` and `target` before the outage. Each call must
 then fail with EIO, ENOMEM or ENOENT. With --control they were regular files.

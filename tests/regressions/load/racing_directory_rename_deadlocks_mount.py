@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two hosts with --allow-other race to move directories from queue/ to done/. Each rename succeeds
-or gives ENOENT, and with no fault no call waits for a timeout (P2, P3, MNT9, MNT16). With
---control, the mounts lack --allow-other.
+or gives ENOENT, and with no fault no call waits for a timeout (P2, P3). With --control, the mounts
+lack --allow-other.
 """
 import errno
 import json

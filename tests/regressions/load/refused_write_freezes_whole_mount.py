@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """On a full pool a write succeeds or fails with ENOSPC, and meanwhile the mount serves other
-programs (P5, LIM7, MNT9). No host is paused, so nothing may wait for a timeout. Here the writer has
+programs (P5). No host is paused, so nothing may wait for a timeout. Here the writer has
 preallocated and written its file, and another program has done an fallocate on it and closed it.
 With --control, that other program does not run.
 """

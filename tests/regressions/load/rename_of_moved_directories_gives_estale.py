@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A rename by absolute paths of two existing directories succeeds (P2, MNT3, MNT16), also directly
-after another host has moved both of them to other parents. No calls overlap. With --control, the
-other host has moved only the source.
+"""A rename by absolute paths of two existing directories succeeds (P2), also directly after another
+host has moved both of them to other parents. No calls overlap. With --control, the other host has
+moved only the source.
 """
 import errno
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While the memory server is paused for 2.5 s, far below --reconnect-timeout, calls wait and then
-succeed (NET1, NET2). That includes flock and fstat on a host that has mapped a file which another
-host extends. A failed flock holds no lock (LCK1). With --control, each pause lasts 1 s.
+succeed. That includes flock and fstat on a host that has mapped a file which another host extends.
+A failed flock holds no lock. With --control, each pause lasts 1 s.
 """
 import errno
 import fcntl

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Stores through a mapping are saved when the file's path is given to stat (MAP4), so another host
-reads them once stat has returned. That also holds if the memory server is paused for 2.5 s during
-the stat (NET1). With --control, the pause lasts 0.3 s.
+"""Stores through a mapping are saved when the file's path is given to stat, so another host reads
+them once stat has returned. That also holds if the memory server is paused for 2.5 s during the
+stat. With --control, the pause lasts 0.3 s.
 """
 import mmap
 import os

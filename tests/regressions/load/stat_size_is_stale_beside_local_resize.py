@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """After a write that extends a file has returned on one host, stat and fstat on another host show
-the new size (B2, P2, MNT3, MNT4). That also holds while a process of the second host calls
-fallocate or ftruncate for exactly that size, which changes no size. With --control, that process
-resizes another file.
+the new size (P2). That also holds while a process of the second host calls fallocate or ftruncate
+for exactly that size, which changes no size. With --control, that process resizes another file.
 """
 import mmap
 import os

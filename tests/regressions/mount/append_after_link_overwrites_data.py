@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An append with RWF_APPEND goes to the true end of the file (MNT5), also after this host has used
+"""An append with RWF_APPEND goes to the true end of the file, also after this host has used
 sendfile on the file and created a hard link to it. All calls are sequential. With --control, there
 is no link.
 """

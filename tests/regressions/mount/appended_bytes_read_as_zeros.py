@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""After fstat, sendfile returns the bytes that another host has appended (MNT4), whichever call has
-given the kernel the new size. All calls are sequential. With --control, the same host appends.
+"""After fstat, sendfile returns the bytes that another host has appended, whichever call has given
+the kernel the new size. All calls are sequential. With --control, the same host appends.
 """
 import itertools
 import os

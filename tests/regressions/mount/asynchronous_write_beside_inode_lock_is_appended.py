@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""An AIO write at a former end of the file keeps its offset (P1, MNT5), although its thread has
-gone on to append the same bytes, and other calls held the inode's lock while the host learned the
-new size. With --control, no other call runs.
+"""An AIO write at a former end of the file keeps its offset (P1), although its thread has gone on
+to append the same bytes, and other calls held the inode's lock while the host learned the new size.
+With --control, no other call runs.
 """
 import os
 import threading

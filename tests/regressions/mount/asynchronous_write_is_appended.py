@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""An AIO write at a former end of the file keeps its offset (P1, MNT5), although its thread has
-gone on to append, to the same file or another one. With --control, the thread does not append.
+"""An AIO write at a former end of the file keeps its offset (P1), although its thread has gone on
+to append, to the same file or another one. With --control, the thread does not append.
 """
 import os
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""An AIO write at a former end of the file keeps its offset (P1, MNT5), although its thread has
-gone on to append the same bytes. With --control, it appends other bytes.
+"""An AIO write at a former end of the file keeps its offset (P1), although its thread has gone on
+to append the same bytes. With --control, it appends other bytes.
 """
 import os
 

@@ -2,8 +2,7 @@
 """Another host removes a directory that a program has opened with O_PATH, so that its fstat() gives
 ESTALE. That host then moves an unrelated directory that has the program's working directory below
 it, which gives EBUSY until a tmpfs below it is unmounted. After the program has listed the new
-path, the working directory must have that path (MNT4). With --control, another thread calls
-fstat().
+path, the working directory must have that path. With --control, another thread calls fstat().
 """
 import concurrent.futures
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A host stores into a mapping, and calls chmod() both before and after it is fenced. No other host
-uses the file, so msync must save the store (MAP4). With --control, there is no fence.
+uses the file, so msync must save the store. With --control, there is no fence.
 """
 import os
 

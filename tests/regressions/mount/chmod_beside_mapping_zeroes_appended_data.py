@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Under a flock, one host appends records to a file, and another updates its header through a
-mapping. No confirmed record may change (P1, MAP5, MNT5), also while a further process of the
-mapping host calls fchmod on the file, or futimens with --variant futimens. With --control, that
-process uses another file.
+mapping. No confirmed record may change (P1), also while a further process of the mapping host calls
+fchmod on the file, or futimens with --variant futimens. With --control, that process uses another
+file.
 """
 import ctypes
 import fcntl

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A remote host has 500 directories open. It closes one that it has locked for over a second. Once
 its daemon has answered the RELEASEDIR, no host has that directory open, and another host's
-non-blocking flock() must succeed (LCK2, LCK7). With --control, the first host keeps no other
-directory open, and closes each one at once.
+non-blocking flock() must succeed. With --control, the first host keeps no other directory open, and
+closes each one at once.
 """
 import fcntl
 import os

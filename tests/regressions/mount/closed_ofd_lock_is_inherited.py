@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""close() releases an open file description lock (LCK2), also if the process opens the file again
-at once and locks the adjacent range. Just before, another process has exited with 1,000 files
-mapped, as a linker does. With --control there is a sleep between the close and the open."""
+"""close() releases an open file description lock, also if the process opens the file again at once
+and locks the adjacent range. Just before, another process has exited with 1,000 files mapped, as a
+linker does. With --control there is a sleep between the close and the open."""
 import ctypes
 import fcntl
 import mmap

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """cp and shutil.copyfile open the file after another host's append has returned, so a successful
-copy must include it (MNT4, P2), also while this host overwrites the first bytes with pwrite. With
+copy must include it (P2), also while this host overwrites the first bytes with pwrite. With
 --control, the pwrite goes to another file.
 """
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A remote host that has a directory open, but not locked, loses its server beyond its lease, and a
 host that maps the pool takes the directory's flock. The first host must refuse it to its old
-descriptor (LCK7), and grant it after the outage and the unlock. With --control, there is no outage.
+descriptor, and grant it after the outage and the unlock. With --control, there is no outage.
 """
 import fcntl
 import os

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""Stores are saved at any unlock on the mount (MAP4), and pages are current after taking any lock
-on it (MNT4). Two hosts increment a counter in turn under a flock on a directory, one through a
-mapping and one with pread and pwrite, so no increment may be lost. With --control, they lock a
-regular file.
+"""Stores are saved at any unlock on the mount, and pages are current after taking any lock on it.
+Two hosts increment a counter in turn under a flock on a directory, one through a mapping and one
+with pread and pwrite, so no increment may be lost. With --control, they lock a regular file.
 """
 import fcntl
 import mmap

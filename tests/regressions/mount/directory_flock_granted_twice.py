@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""While one host holds an exclusive flock on a directory, no other host may get it (LCK7), also
-while an ancestor is renamed. With --control, an unrelated directory is renamed.
+"""While one host holds an exclusive flock on a directory, no other host may get it, also while an
+ancestor is renamed. With --control, an unrelated directory is renamed.
 """
 import fcntl
 import os

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
 """A host that has a directory open, but not locked, is paused beyond its lease, and another host
 takes an exclusive flock on that directory. After the first host has resumed, a new descriptor on it
-must not get the flock while the other host holds it (LCK7, OPS13). With --control, the host is not
-paused.
+must not get the flock while the other host holds it. With --control, the host is not paused.
 """
 import fcntl
 import os

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-"""While one host holds an exclusive flock on a directory, no other host may get it (LCK7, NET1),
-also across server pauses far below the lease and --reconnect-timeout. They last 2.5 s, and 1 s with
---control.
+"""While one host holds an exclusive flock on a directory, no other host may get it, also across
+server pauses far below the lease and --reconnect-timeout. They last 2.5 s, and 1 s with --control.
 """
 import fcntl
 import os

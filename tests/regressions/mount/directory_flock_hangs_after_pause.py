@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A host that has a directory open, but not locked, is paused beyond its lease while two other
 hosts take and release a flock on that directory. After it has resumed, a new descriptor on it must
-get the flock, which nobody holds (LCK7, OPS13). With --control, the host is not paused.
+get the flock, which nobody holds. With --control, the host is not paused.
 """
 import fcntl
 import os

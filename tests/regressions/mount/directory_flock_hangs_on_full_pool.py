@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """On a pool without free records, a flock of a directory that nobody has locked must be granted or
-fail, as that of a file fails with ENOLCK (LCK7, P5). With --control, the pool is not filled.
+fail, as that of a file fails with ENOLCK (P5). With --control, the pool is not filled.
 """
 import fcntl
 import os

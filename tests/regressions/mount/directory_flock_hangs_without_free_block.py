@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """On a pool with neither a free record nor a free block, a flock of a directory that nobody has
-locked must be granted or fail (LCK7, P5). With --control, the pool is not filled.
+locked must be granted or fail (P5). With --control, the pool is not filled.
 """
 import fcntl
 import os

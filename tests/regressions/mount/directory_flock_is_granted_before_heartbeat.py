@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Remote hosts each have a directory open, and lose their server for about one lease. A host that
 maps the pool waits for each flock. No lock is held during the outage, so no directory may have two
-holders after it (LCK7). With --control, there is no outage. --variant sets --reconnect-timeout.
+holders after it. With --control, there is no outage. --variant sets --reconnect-timeout.
 """
 import fcntl
 import os

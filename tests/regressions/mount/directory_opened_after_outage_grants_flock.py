@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Remote hosts lose their server beyond the lease. As soon as it is back, each opens and locks a
-directory, and a host that maps the pool tries the same lock. No directory may have two holders
-(LCK7). With --control, there is no outage.
+directory, and a host that maps the pool tries the same lock. No directory may have two holders.
+With --control, there is no outage.
 """
 import fcntl
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A process exits while it holds a lock and its host has unsaved stores. The next holder of the
-lock must find all of them (MAP4, LCK2), also if the memory server pauses during the exit. With
---control, the process unlocks before it exits.
+lock must find all of them, also if the memory server pauses during the exit. With --control, the
+process unlocks before it exits.
 """
 import fcntl
 import itertools

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """One program has a store in a mapping that cannot be saved. Another program of that host must
-still be able to unlock, and to take a shared lock on, an unrelated file (LCK1, LCK2, P3). By
-default the store fails because the file was renamed to a cache entry (TREE4). With --variant fence,
-it fails because the remote host was fenced during a pause. With --control, there is no store.
+still be able to unlock, and to take a shared lock on, an unrelated file (P3). By default the store
+fails because the file was renamed to a cache entry. With --variant fence, it fails because the
+remote host was fenced during a pause. With --control, there is no store.
 """
 import fcntl
 import mmap

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A host is fenced after a store, and then faults on another page. No other host changes the file,
-so msync must save the store (MAP4). With --control, there is no fence.
+so msync must save the store. With --control, there is no fence.
 """
 from harness.files import read_file
 from harness.mount_cluster import run_test

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A host may start a file that another host has open O_RDWR (MNT15). A load through that host's
-mapping must then work, since no second host maps it for writing and the pool is not full (MAP1,
-MAP7). With --control, the program is not started.
+"""A host may start a file that another host has open O_RDWR. A load through that host's mapping
+must then work, since no second host maps it for writing and the pool is not full. With --control,
+the program is not started.
 """
 import mmap
 import os

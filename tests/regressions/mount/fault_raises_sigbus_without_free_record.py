@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """On a pool with free blocks but no free record, two hosts can store into a mapping of a range of
-fallocate in turn (MAP7). With --control, the pool is not filled.
+fallocate in turn. With --control, the pool is not filled.
 """
 import mmap
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A host loads from the second page of a mapping, overwrites a byte of that page with pwrite(), and
 stores into the first page. It is then fenced, and no other host uses the file. A stat() of the path
-must save the store (MAP4). With --control, there is no pwrite().
+must save the store. With --control, there is no pwrite().
 """
 import ctypes
 import os

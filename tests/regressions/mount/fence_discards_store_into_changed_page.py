@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A host is fenced after a store, and another host then writes to other bytes of that page. A
-stat() of the path must save the store or fail (MAP4). A failure must neither repeat nor hide the
-loss from a rename. With --control, there is no fence.
+stat() of the path must save the store or fail. A failure must neither repeat nor hide the loss from
+a rename. With --control, there is no fence.
 """
 import os
 

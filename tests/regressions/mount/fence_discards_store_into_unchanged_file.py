@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A host is fenced after a store, and no other host changes the file. A stat() of its path must
-save the store (MAP4). With --control, there is no fence.
+save the store. With --control, there is no fence.
 """
 import os
 

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """A program has a directory open while another host moves it to a new parent. Its own host then
 calls stat on the new path, while a third program renames unrelated files. flock through the old
-descriptor must still exclude the other host (LCK7). With --variant local, the other
-descriptor is of the same host. With --control, no unrelated
-file is renamed.
+descriptor must still exclude the other host. With --variant local, the other descriptor is of the
+same host. With --control, no unrelated file is renamed.
 """
 import fcntl
 import os

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """After the last close of a descriptor with a flock has returned, a non-blocking flock of another
-host must succeed (LCK2), also for a file of a sealed subtree. With --control, the base file is not
-sealed.
+host must succeed, also for a file of a sealed subtree. With --control, the base file is not sealed.
 """
 import fcntl
 import os

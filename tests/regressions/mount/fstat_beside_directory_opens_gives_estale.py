@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""fstat() of a directory that another host has moved must succeed, and refresh `..` (MNT4, P2).
+"""fstat() of a directory that another host has moved must succeed, and refresh `..` (P2).
 
 Meanwhile many threads of the same remote host each open an unrelated deep directory that the other
 host has open. No directory is renamed during a call. With --control, the other host has none open.

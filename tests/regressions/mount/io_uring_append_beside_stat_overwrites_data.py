@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""An io_uring write with RWF_APPEND overwrites nothing (P1, MNT5), although an fstat gets another
-host's new size before the daemon sees the write. With --control, there is no such fstat.
+"""An io_uring write with RWF_APPEND overwrites nothing (P1), although an fstat gets another host's
+new size before the daemon sees the write. With --control, there is no such fstat.
 """
 import os
 import threading

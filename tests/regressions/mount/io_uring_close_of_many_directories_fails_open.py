@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """On a remote host with io_uring, a process closes many directories that another host has locked.
-Meanwhile other processes open further ones. Each open() must succeed (MNT9). The daemon and the
-processes share one CPU. The transport is /dev/fuse with --control, or if the kernel lacks io_uring.
+Meanwhile other processes open further ones. Each open() must succeed. The daemon and the processes
+share one CPU. The transport is /dev/fuse with --control, or if the kernel lacks io_uring.
 """
 import fcntl
 import mmap

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A server pause below --reconnect-timeout must lose no mapped store (NET1, MAP4), even if another
-process that reads the file is killed during the pause. With --control, the reader is not killed."""
+"""A server pause below --reconnect-timeout must lose no mapped store, even if another process that
+reads the file is killed during the pause. With --control, the reader is not killed."""
 import mmap
 import os
 import signal

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """Four processes of one host each create and remove their own hard link to a file whose first name
-is never removed. Every link() must succeed (P2, MNT16). With --control, each process has its own
-file.
+is never removed. Every link() must succeed (P2). With --control, each process has its own file.
 """
 import os
 import time

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Four programs of one host take turns in a directory's flock, so that it is almost never free.
-Another host must get its time slices (LCK7). If that host closes the directory while a program
-holds the lock, the first daemon must stop waiting for it. With --control, the four do not lock.
+Another host must get its time slices. If that host closes the directory while a program holds the
+lock, the first daemon must stop waiting for it. With --control, the four do not lock.
 """
 import fcntl
 import os

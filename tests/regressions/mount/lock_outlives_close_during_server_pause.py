@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After the last close of a descriptor with a flock has returned, another host's non-blocking
-request succeeds (LCK2), also if the server was paused during the close. The closing host resumes
-later than the server. With --control, the server is not paused.
+request succeeds, also if the server was paused during the close. The closing host resumes later
+than the server. With --control, the server is not paused.
 """
 import fcntl
 import os

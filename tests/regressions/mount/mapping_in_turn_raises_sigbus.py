@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Two hosts lock, map, unmap and unlock a file in turn, which must not raise SIGBUS (MAP3). Other
-programs of the first host have 3,500 unrelated files open, and lock and unlock another one. With
---control, they have no further files open.
+"""Two hosts lock, map, unmap and unlock a file in turn, which must not raise SIGBUS. Other programs
+of the first host have 3,500 unrelated files open, and lock and unlock another one. With --control,
+they have no further files open.
 """
 import ctypes
 import fcntl

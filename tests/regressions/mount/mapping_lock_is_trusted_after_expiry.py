@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A host with a writable mapping is paused beyond its lease, and another host maps the file. A
-store of the resumed host must fail without overwriting the other's (MAP1, P1). Once the other has
-closed the file, the mapping must work again (MAP2). With --control, no other host maps the file.
+store of the resumed host must fail without overwriting the other's (P1). Once the other has closed
+the file, the mapping must work again. With --control, no other host maps the file.
 """
 import fcntl
 import mmap

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A remote host was fenced during a pause and has joined again. A new process must be able to open
-and map a file that no other host uses (MAP1, OPS14), although an older process still has that file
-open O_RDWR and has mapped it earlier. With --control, the older process has closed it.
+and map a file that no other host uses, although an older process still has that file open O_RDWR
+and has mapped it earlier. With --control, the older process has closed it.
 """
 import mmap
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A remote host opens a directory without locking it, and at once loses its server beyond its
-lease. A host that maps the pool takes the directory's flock. The first host must refuse it (LCK7).
-With --control, the outage starts 5 s after the open.
+lease. A host that maps the pool takes the directory's flock. The first host must refuse it. With
+--control, the outage starts 5 s after the open.
 """
 import fcntl
 import os

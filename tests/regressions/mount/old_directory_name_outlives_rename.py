@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""One host renames a directory from name N to name N+1, and never reuses a name. Once a process
-has found name N+1 on another host, its lookup of name N on the renaming host must fail (B2, P2).
-With --control, each lookup of name N starts after the rename has returned.
+"""One host renames a directory from name N to name N+1, and never reuses a name. Once a process has
+found name N+1 on another host, its lookup of name N on the renaming host must fail (P2). With
+--control, each lookup of name N starts after the rename has returned.
 """
 import os
 import time

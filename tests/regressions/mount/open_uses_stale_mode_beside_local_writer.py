@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""With --allow-other, a user may open a file as soon as another host's chmod to 0644 has returned
-(MNT3), also while a process of the user's host writes to that file. With --control, it writes to
-another file.
+"""With --allow-other, a user may open a file as soon as another host's chmod to 0644 has returned,
+also while a process of the user's host writes to that file. With --control, it writes to another
+file.
 """
 import os
 import time

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A host has a directory open, but not locked, and its daemon is paused beyond the lease. Another
-host takes the directory's flock. The first host must refuse it to its old descriptor (LCK7). With
+host takes the directory's flock. The first host must refuse it to its old descriptor. With
 --control, the daemon is not paused.
 """
 import fcntl

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A host writes several programs and is paused before the RELEASE of any (B3, MNT15). Another host
-must be able to start those that were closed and then published by a rename, a link or `chmod +x`,
-and must get ETXTBSY for the others. A mapping or a duplicate descriptor delays each RELEASE.
+"""A host writes several programs and is paused before the RELEASE of any. Another host must be able
+to start those that were closed and then published by a rename, a link or `chmod +x`, and must get
+ETXTBSY for the others. A mapping or a duplicate descriptor delays each RELEASE.
 With --control the writer exits, and its host is not paused.
 """
 import ctypes

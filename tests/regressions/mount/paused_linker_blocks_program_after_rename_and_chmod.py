@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A linker closes its descriptor, stores a program, renames it and then sets the execute bit. Its
 host is paused before the RELEASE, which the mapping delays. Another host must be able to start the
-program (B3). With --control, chmod() precedes rename().
+program. With --control, chmod() precedes rename().
 """
 import ctypes
 import mmap

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A program with an unsaved store must not start on another host and then change (MNT15).
+"""A program with an unsaved store must not start on another host and then change.
 
 A linker closes its descriptor, calls rename(), link() or chmod(), and stores into a cached page of
 its mapping. Its host is paused within the lease while another host starts the program. Expected:

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Host B is paused while its fault waits for the mapping lock. The holder A releases the lock.
-Expected: a fault on host C gets the free lock within 9 s (LCK5: 250 ms). With --control, B runs.
+Expected: a fault on host C gets the free lock within 9 s (250 ms). With --control, B runs.
 """
 import time
 

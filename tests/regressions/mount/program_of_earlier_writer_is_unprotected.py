@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A descriptor that was opened before `chmod +x` keeps other hosts from starting the file once it
-has written to it, and cannot change a program that another host runs (MNT15). With --control, the
-file has an execute bit at the open.
+has written to it, and cannot change a program that another host runs. With --control, the file has
+an execute bit at the open.
 """
 import os
 import subprocess

@@ -2,7 +2,7 @@
 """Two hosts rename empty directories onto one name, and every call succeeds. The second host then
 moves an unrelated directory that has a working directory of the first host below it, which gives
 EBUSY until a tmpfs below it is unmounted. After the first host has listed the new path, the working
-directory must have that path (MNT4). With --control, the second host renames onto another name.
+directory must have that path. With --control, the second host renames onto another name.
 """
 import os
 import time

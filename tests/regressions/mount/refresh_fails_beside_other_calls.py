@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """While another host appends, each kind of call that changes or uses the kernel's attributes runs
-in its own process. None may fail, or miss a confirmed append (MNT4, MNT9). With --control, no host
-appends.
+in its own process. None may fail, or miss a confirmed append. With --control, no host appends.
 """
 import fcntl
 import mmap

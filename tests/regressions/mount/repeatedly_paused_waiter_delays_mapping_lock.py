@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A fault on host B waits for the mapping lock. B is paused and overtaken by A or C, and resumes
 while that holder is paused, five times. Expected: B's sixth pause delays a fault by less than 6 s
-(LCK5: 250 ms). With --control, only the first pause is made.
+(250 ms). With --control, only the first pause is made.
 """
 import time
 

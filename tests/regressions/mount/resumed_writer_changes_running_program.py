@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A host that is writing a program is paused beyond its lease, and another host starts the program.
-After the pause, the next write must give ETXTBSY (MNT15). With --control, the descriptor has not
-written before the pause.
+After the pause, the next write must give ETXTBSY. With --control, the descriptor has not written
+before the pause.
 """
 import os
 import subprocess

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Two hosts add records strictly in turn with lseek(SEEK_END) and write. Each must stay (P1, P2,
-MNT5), also while other processes call fstat on the file. With --control, they use another file.
+"""Two hosts add records strictly in turn with lseek(SEEK_END) and write. Each must stay (P1, P2),
+also while other processes call fstat on the file. With --control, they use another file.
 """
 import os
 import time

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""A program stores into its mapping of a file that has become a cache entry, which is immutable
-(TREE4). A later open and sendfile must give the published content (P2), whether or not the program
-has called msync, and whenever its first fault was. So must the mapping after msync has failed,
-which matters on the kernels whose sendfile bypasses the page cache. With --control, there is no
-store.
+"""A program stores into its mapping of a file that has become a cache entry, which is immutable. A
+later open and sendfile must give the published content (P2), whether or not the program has called
+msync, and whenever its first fault was. So must the mapping after msync has failed, which matters
+on the kernels whose sendfile bypasses the page cache. With --control, there is no store.
 """
 import itertools
 import mmap

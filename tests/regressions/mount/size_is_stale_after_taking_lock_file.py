@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A file's size and pages are current after taking a lock (MNT4). One host appends a page under a
-lock file. Another takes that lock, and then loads the new page through its read-only mapping, which
-must not raise SIGBUS. With --control, it has loaded the first page before.
+"""A file's size and pages are current after taking a lock. One host appends a page under a lock
+file. Another takes that lock, and then loads the new page through its read-only mapping, which must
+not raise SIGBUS. With --control, it has loaded the first page before.
 """
 import ctypes
 import fcntl

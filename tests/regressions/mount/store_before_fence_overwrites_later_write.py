@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A host is fenced after a store, and another host then writes that byte. The write must stay (P1),
-and msync must fail (MAP6). With --control, there is neither a fence nor a write.
+and msync must fail. With --control, there is neither a fence nor a write.
 """
 from harness.files import read_file
 from harness.mount_cluster import run_test

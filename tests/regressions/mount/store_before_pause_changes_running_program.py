@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Host A stores into a mapping of a program, and is paused beyond its lease. Host B then starts the
-program. Expected: A's msync after the pause does not change the running program (MNT15). With
---control, A saves its store before the pause.
+program. Expected: A's msync after the pause does not change the running program. With --control, A
+saves its store before the pause.
 """
 import mmap
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Another host extends a mapped file within its last page, and a program stores into the new bytes.
-They are saved, or msync fails, whichever call precedes it (MAP4, MAP6). With --control, the host of
-the mapping extends the file, and no msync may fail.
+They are saved, or msync fails, whichever call precedes it. With --control, the host of the mapping
+extends the file, and no msync may fail.
 """
 import mmap
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Another host extends a mapped file within its last page. A store into the new bytes is saved, or
-msync gives EIO (MAP4, MAP6). With --control, fstat precedes the store, which must then be saved.
+msync gives EIO. With --control, fstat precedes the store, which must then be saved.
 """
 import mmap
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Another host extends a mapped file within its last page. A store into the new bytes, which pread
-has returned, is saved (MAP4). With --control, fstat precedes the store.
+has returned, is saved. With --control, fstat precedes the store.
 """
 import mmap
 import os

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A store on host B waits for the mapping lock, whose holder A is paused. Another process of B
-extends the file by a truncation, and host C appends meanwhile. A then resumes. No host writes
-after the fault, so the store's msync must succeed (MAP5). With --control, there is no truncation.
+extends the file by a truncation, and host C appends meanwhile. A then resumes. No host writes after
+the fault, so the store's msync must succeed. With --control, there is no truncation.
 """
 import mmap
 import os

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A fault on host B waits for the mapping lock of `shared`, whose holder A is paused. C appends
-to the file, and the process of the fault is killed. Expected: B, which now has no open file, is
-unmounted while A stays paused (P3). With --variant sigterm, a signal to the daemon does that
-(MNT2). With --control, C does not append.
+"""A fault on host B waits for the mapping lock of `shared`, whose holder A is paused. C appends to
+the file, and the process of the fault is killed. Expected: B, which now has no open file, is
+unmounted while A stays paused (P3). With --variant sigterm, a signal to the daemon does that. With
+--control, C does not append.
 """
 import mmap
 import os

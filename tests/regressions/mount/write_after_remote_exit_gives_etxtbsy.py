@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One host has a file open for writing. Another host sets its execute bit, runs it and waits for
-its exit. A change through the descriptor must then succeed, since no host runs the program (MNT15,
-B2). With --control, the program is not run.
+its exit. A change through the descriptor must then succeed, since no host runs the program. With
+--control, the program is not run.
 """
 import collections
 import os

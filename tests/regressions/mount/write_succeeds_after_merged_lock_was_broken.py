@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A process locks bytes 0 to 9 through one descriptor and bytes 10 to 19 through another. Its host
 is paused beyond the lease, and another host locks the whole file. Writes through both descriptors
-must then fail (LCK3). With --control, the second range starts at byte 11.
+must then fail. With --control, the second range starts at byte 11.
 """
 import fcntl
 import os

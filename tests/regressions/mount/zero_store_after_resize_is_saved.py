@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A process extends a file or punches a hole, and makes no further call. Another host then writes
-into that range, and a mapping stores zeros over it. They are saved without an error (MAP4). With
+into that range, and a mapping stores zeros over it. They are saved without an error. With
 --control, the other host writes zeros too.
 """
 import ctypes

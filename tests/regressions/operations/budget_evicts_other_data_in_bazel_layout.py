@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A budget must not evict a file of an extracted archive (B1, TREE1) whose path ends in
-cas/xx/DIGEST. With --control, the archive is one level deeper."""
+"""A budget must not evict a file of an extracted archive whose path ends in cas/xx/DIGEST. With
+--control, the archive is one level deeper."""
 import hashlib
 import os
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A budget must not evict a file of an extracted archive (B1, TREE1), even if it has a cache's
-layout within two levels of the tree's root. With --control, the archive is one level deeper."""
+"""A budget must not evict a file of an extracted archive, even if it has a cache's layout within
+two levels of the tree's root. With --control, the archive is one level deeper."""
 import hashlib
 import os
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A program has `job` open, and one stat() of `job/input` fails in an outage. After the outage has
-ended, another host renames `job`. The program's next call, relative to its descriptor, must succeed
-(NET1). With --control, the program makes no call in the outage."""
+ended, another host renames `job`. The program's next call, relative to its descriptor, must
+succeed. With --control, the program makes no call in the outage."""
 import concurrent.futures
 import errno
 import os

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """`fsck --repair` must restore a flipped bit in the checksum file of an upgraded pool whose data
-heap is full (OPS10). With --control, the heap is not filled."""
+heap is full. With --control, the heap is not filled."""
 from harness.files import read_file
 from harness.operator_cluster import run_test
 from harness.records import write_bytes

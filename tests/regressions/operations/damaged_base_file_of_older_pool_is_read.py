@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A flipped bit in a base file must give an error, also in a pool that version 1.1 has made and
-that `poolfs upgrade` has seen (B4, OPS9). With --control, no bit is flipped."""
+that `poolfs upgrade` has seen. With --control, no bit is flipped."""
 import errno
 import mmap
 import os

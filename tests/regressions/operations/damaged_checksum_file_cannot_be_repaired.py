@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """`fsck --repair` must restore a flipped bit in the checksum file of an upgraded pool, for running
-and new mounts, but never from damaged base data (OPS10). With --control, no bit is flipped."""
+and new mounts, but never from damaged base data. With --control, no bit is flipped."""
 from harness.files import read_file
 from harness.operator_cluster import run_test
 from harness.records import write_bytes

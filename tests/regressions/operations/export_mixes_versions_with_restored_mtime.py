@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""OPS21: each exported file is one version, never a mix of two.
+"""Each exported file is one version, never a mix of two.
 
 A writer alternates two values in 8 KiB around the offset 1 MiB, each with one atomic write, and
 restores the modification time after each. Both blocks are equal in every version.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""OPS20, OPS21: export omits a file that nobody writes, while builds link it into sandboxes."""
+"""export omits a file that nobody writes, while builds link it into sandboxes."""
 import os
 import tarfile
 import threading

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""OPS21: each exported file is one version. A writer stores a counter in the content, and then in
+"""Each exported file is one version. A writer stores a counter in the content, and then in
 `user.version`, so the content is at most 1 ahead. With --control, it stops before the export."""
 import os
 import threading

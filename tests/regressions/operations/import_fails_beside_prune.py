@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""OPS20, OPS22: prune removes a directory with its last imported entry, and the import then ends at
-the next entry of that directory. The pause of the stream only makes the timing deterministic."""
+"""prune removes a directory with its last imported entry, and the import then ends at the next
+entry of that directory. The pause of the stream only makes the timing deterministic."""
 import http.client
 import os
 import subprocess

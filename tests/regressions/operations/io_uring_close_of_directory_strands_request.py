@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Over io_uring, programs close and open directories that another host has locked, on CPUs whose
 queues have had no request. The daemon's unbound threads run on the same CPU. Each open() must
-succeed (MNT9). The transport is /dev/fuse with --control, or if the kernel lacks io_uring."""
+succeed. The transport is /dev/fuse with --control, or if the kernel lacks io_uring."""
 import errno
 import fcntl
 import multiprocessing

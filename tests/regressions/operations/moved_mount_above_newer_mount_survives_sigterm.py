@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`mount --move` puts a mount on top of a poolfs mount that was started later. SIGTERM must make
-the upper mount's daemon unmount it, which uncovers the lower one (MNT2). With --control, the lower
-mount was started first."""
+the upper mount's daemon unmount it, which uncovers the lower one. With --control, the lower mount
+was started first."""
 import os
 import subprocess
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""LIB6: the reservation of fallocate() must survive a server outage during a write on a full pool.
+"""The reservation of fallocate() must survive a server outage during a write on a full pool.
 
 The memory server pauses for longer than --reconnect-timeout while a write has borrowed reserved
 blocks. The daemon is stopped for a moment only to select that instant. Afterwards both hosts run.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""LIB6, docs/reference/limits.md: concurrent writes into a range of fallocate() take turns on a
-full pool.
+"""docs/reference/limits.md: concurrent writes into a range of fallocate() take turns on a full
+pool.
 
 One host writes the file in parts of 1 MiB. At the same time, another writes one block in the middle
 of each part. No host is paused. In the control, the small write follows the large one."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`prune --created-by` must not exit with 0 while a matching entry remains (TREE12, TREE17).
+"""`prune --created-by` must not exit with 0 while a matching entry remains.
 
 Another host keeps moving a directory with one entry into a newly created directory of the tree,
 removes the previous parent, and sets the times of one other directory, unless --no-utime is given.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""TREE12, TREE17: prune --created-by must not exit with 0 while a matching entry remains.
+"""prune --created-by must not exit with 0 while a matching entry remains.
 
 Another host renames 20 entries once, in their directory, while prune scans it.
 The control renames them before prune starts."""

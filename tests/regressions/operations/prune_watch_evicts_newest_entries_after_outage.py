@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""TREE12: `prune --watch --min-free` must evict the oldest entries also after an outage that began
-during its scan, or during its removals. The control has no outage."""
+"""`prune --watch --min-free` must evict the oldest entries also after an outage that began during
+its scan, or during its removals. The control has no outage."""
 import contextlib
 import os
 import signal

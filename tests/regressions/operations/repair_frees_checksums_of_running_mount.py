@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """After `fsck --repair` has freed a checksum file with a damaged inode, and its block has been
 reused, a running mount must read intact base files, and `fsck --data` must still detect damaged
-ones (OPS10, B4). With --control, the inode is not damaged."""
+ones. With --control, the inode is not damaged."""
 from harness.files import read_file
 from harness.operator_cluster import run_test
 from harness.records import INODE_KIND, damage_record, write_bytes

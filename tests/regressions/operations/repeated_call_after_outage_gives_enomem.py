@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A program's rename("output/result", "archive/latest") fails in an outage. After the outage has
 ended, another host renames `output` to `archive` and creates a new `output/result`. The program's
-repetition of the call must succeed (NET1). With --control, it makes no call in the outage."""
+repetition of the call must succeed. With --control, it makes no call in the outage."""
 import concurrent.futures
 import ctypes
 import errno

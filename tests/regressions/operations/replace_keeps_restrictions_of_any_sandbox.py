@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two replacements must leave each kind of sandbox read-only, and the host writable (OPS25).
+"""Two replacements must leave each kind of sandbox read-only, and the host writable.
 
 The control has no replacement."""
 import os

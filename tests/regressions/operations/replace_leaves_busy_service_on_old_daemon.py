@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""OPS24: a program that uses another namespace's copy of the mount stays on the old daemon, which
-exits after it. No further mount remains in either namespace. The control has no replacement."""
+"""A program that uses another namespace's copy of the mount stays on the old daemon, which exits
+after it. No further mount remains in either namespace. The control has no replacement."""
 import os
 import subprocess
 

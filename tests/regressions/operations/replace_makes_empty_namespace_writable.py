@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A read-only copy of the mount must stay read-only after `mount --replace` (OPS24, OPS25).
+"""A read-only copy of the mount must stay read-only after `mount --replace`.
 
 Only a descriptor keeps the copy's mount namespace. With --control, it has an idle process.
 """

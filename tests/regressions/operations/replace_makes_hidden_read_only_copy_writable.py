@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""OPS25: a read-only copy must stay so if another mount covers its parent directory.
+"""A read-only copy must stay so if another mount covers its parent directory.
 
 The job reaches the copy through its working directory, and makes no mount call after the
 replacement. The control has no replacement."""

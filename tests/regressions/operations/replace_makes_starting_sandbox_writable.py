@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A sandbox that makes its copy of the mount read-only during `mount --replace` must not be able
-to write afterwards (OPS25). Race. The control has no replacement."""
+"""A sandbox that makes its copy of the mount read-only during `mount --replace` must not be able to
+write afterwards. Race. The control has no replacement."""
 import ctypes
 import os
 import threading

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""OPS25: a replacement must not give the pool to a sandbox whose launcher has unmounted its copy.
+"""A replacement must not give the pool to a sandbox whose launcher has unmounted its copy.
 
 The unprivileged job makes no mount call after the replacement. The control has no replacement."""
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""OPS25: a read-only copy of the mount that a user namespace has locked must stay read-only.
+"""A read-only copy of the mount that a user namespace has locked must stay read-only.
 
 The job is root only in its own user namespace, so it can neither remount nor unmount the copy.
 After `mount --replace` its umount succeeds, and uncovers a writable mount of the new daemon.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""OPS25: a read-only bind mount of a subdirectory, locked by a user namespace, must stay in effect.
+"""A read-only bind mount of a subdirectory, locked by a user namespace, must stay in effect.
 
 After `mount --replace`, the job's `umount -l` succeeds and uncovers the new daemon's mount, which
 lacks that bind mount. The control has no replacement."""

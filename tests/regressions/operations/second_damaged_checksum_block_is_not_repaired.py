@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """`fsck --repair` must restore each damaged block of the checksum file of an upgraded pool, also
-outside the file's first extent (OPS10). With --control, only the last block is damaged."""
+outside the file's first extent. With --control, only the last block is damaged."""
 from harness.files import read_file
 from harness.operator_cluster import run_test
 from harness.records import write_bytes

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""OPS25: a replacement that times out must change nothing.
+"""A replacement that times out must change nothing.
 
 One read-only sandbox is idle. Another, in a user namespace, uses its copy, so the replacement times
 out. After that job has ended, `umount` must end the daemon. The control has no replacement."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A user's `prune --created-by` must not exit with 0 while that user's own entry remains (TREE17).
+"""A user's `prune --created-by` must not exit with 0 while that user's own entry remains.
 
 The entry is in a writable directory of another user, which another host keeps moving between
 directories of the first user. With --control, it moves nothing."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""REP4: a running mount finds replacements with new names, also if it was cut off meanwhile.
+"""A running mount finds replacements with new names, also if it was cut off meanwhile.
 
 All three machines of a ring are replaced in turn while no packet of theirs reaches a host.
 Expected: its mount then reads its file. With --control, the daemon is only stopped.

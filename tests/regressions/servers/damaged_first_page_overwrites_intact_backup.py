@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One bit flips in a high-water mark of one replica file while all servers are stopped.
 
-The other copy is intact, so the pool must be mountable after the restart (REP3, REP10).
+The other copy is intact, so the pool must be mountable after the restart.
 --control flips no bit. With --history, the bit is in a run ID of the batch history instead.
 """
 import os

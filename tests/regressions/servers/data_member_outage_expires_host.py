@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""NET16: the outage of a member other than 0 expires no host.
+"""The outage of a member other than 0 expires no host.
 
 Member 1 of two is restarted once, and later stopped. While a lock holder's read waits
 for it, that host's connections to member 0 are reset for 0.5 s. The lease is 3 s. Expected: the

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""REP3 to REP5, REP10: each procedure of docs/operations/replication.md works twice in a row on one
-pool.
+"""Each procedure of docs/operations/replication.md works twice in a row on one pool.
 
 A file is saved after each step. Expected: a new mount reads all of them.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""NET12: a pool survives any number of failed starts of a server.
+"""A pool survives any number of failed starts of a server.
 
 Member 1 of a partitioned pool is started 130 times with a --metrics-listen port that is in use,
 and then correctly. Expected: a new mount reads an earlier file. With --control, 3 starts fail.

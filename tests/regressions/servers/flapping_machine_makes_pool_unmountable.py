@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""REP1, P6: while one machine fails and returns, no call fails and the pool stays usable.
+"""P6: while one machine fails and returns, no call fails and the pool stays usable.
 
 A host is mounted on a ring of three machines, and transfers no file data. The server of one data
 machine is killed and restarted 66 times, each time after its log and its partner's show that the

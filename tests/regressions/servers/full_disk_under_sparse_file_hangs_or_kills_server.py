@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""NET12, B5: a cleanly stopped pool can be moved, and a lack of space gives an error.
+"""A cleanly stopped pool can be moved, and a lack of space gives an error.
 
 A pool of 128 MiB is moved with `cp --sparse=always`, as `rsync -S` and `tar -S` do, to a file
 system that has 48 MiB. Expected: `serve` refuses the file, or writes fail with an error while the

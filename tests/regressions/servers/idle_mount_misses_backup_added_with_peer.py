@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""REP1, REP12: once every member is redundant, the loss of one machine fails no call of a running
-mount.
+"""Once every member is redundant, the loss of one machine fails no call of a running mount.
 
 A pool has two members and a mount. Each server in turn is restarted with --peer. When `status`
 shows both members as redundant, member 1's original server is killed. Expected: the mount reads an

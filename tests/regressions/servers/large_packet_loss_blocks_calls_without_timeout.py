@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""NET2: when a host cannot get a request through to its server, the call ends after
---reconnect-timeout.
+"""When a host cannot get a request through to its server, the call ends after --reconnect-timeout.
 
 The path from a host to a single server drops packets above 1,400 bytes, as a tunnel with a wrong
 MTU does. Expected: with --reconnect-timeout 4s, a write of 64 KiB returns or fails within 40 s.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""REP1: while one machine is cut off from its partner and from all hosts, no call fails.
+"""While one machine is cut off from its partner and from all hosts, no call fails.
 
 Machine a of a ring of three is cut off from b and from the host, and still reaches c. The host
 reaches b and c throughout. That is repeated up to eight times, each time after every member is

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""REP1, MNT2: the loss of one server machine fails no call, and a killed daemon can be mounted
-again.
+"""The loss of one server machine fails no call, and a killed daemon can be mounted again.
 
 A mount daemon is killed and started again, 30 ms from a ring of three machines. One server is
 killed while the new daemon recovers its predecessor's record. Expected: the mount waits for the

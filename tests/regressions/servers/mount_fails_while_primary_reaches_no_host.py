@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""REP9: a primary that reaches its backup, but no host, hands its role over.
+"""A primary that reaches its backup, but no host, hands its role over.
 
 One of three server machines is cut off from all hosts, and still reaches the other servers. A host
 then mounts the pool. Expected: one of three attempts succeeds, and the mount reads an earlier file.

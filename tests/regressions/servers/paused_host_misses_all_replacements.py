@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""REP4: a running mount finds replacements with new names, also if it was paused meanwhile.
+"""A running mount finds replacements with new names, also if it was paused meanwhile.
 
 All three machines of a ring are replaced in turn while a mount's daemon is stopped. Expected: the
 mount then reads its file. With --control, one machine is replaced.

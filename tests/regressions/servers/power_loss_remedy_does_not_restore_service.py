@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""REP10: after both machines of a member lost power, "accept one file of each member, start the
-servers, and promote" restores service.
+"""After both machines of a member lost power, "accept one file of each member, start the servers,
+and promote" restores service.
 
 Two neighbours in a ring of four machines lose power: their servers are killed, and their files are
 replaced by copies, which are refused like files from before a reboot. The remedy is then applied up

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""REP10: the remedy for two power losses must keep the later file of each member.
+"""The remedy for two power losses must keep the later file of each member.
 
 Two machines lose power in turn, and a host writes in between. The operator accepts the first file
 of each machine, and the later file of member 0 only if `promote` asks for that. Expected: the write

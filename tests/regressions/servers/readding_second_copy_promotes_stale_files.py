@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""REP5, REP11: the documented steps to return to one copy and to add a second copy keep all files.
+"""The documented steps to return to one copy and to add a second copy keep all files.
 
 A ring of three machines returns to one copy, gets a new file, and gains a second copy again. If the
 pool then waits, the script runs `promote`, which the servers and `status` advise, and `promote

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""REP3, REP4: a machine that returns without its files restores redundancy, also during a move.
+"""A machine that returns without its files restores redundancy, also during a move.
 
 In the ring a,b,c, machine e has replaced b. While d catches up in order to replace c, e loses its
 files, and starts again with the updated list a,e,d. Expected: every member is redundant within 25

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""NET10, P6: a replica whose file is overwritten with an older copy must not serve that copy's
-bytes.
+"""P6: a replica whose file is overwritten with an older copy must not serve that copy's bytes.
 
 While a ring of three machines runs, an older copy of the first machine's file is restored in place,
 from front to back at 16 MiB/s, as `dd conv=notrunc` or `rsync --inplace` does from a slow source.

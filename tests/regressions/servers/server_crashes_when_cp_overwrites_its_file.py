@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""NET10: a server whose file is overwritten logs that, and refuses every client until it is
-restarted.
+"""A server whose file is overwritten logs that, and refuses every client until it is restarted.
 
 `cp OLD POOL` overwrites the file of a single server that has one mount. Expected: the server keeps
 running, or exits with a message, and is not killed by a signal. With --control, the copy does not
