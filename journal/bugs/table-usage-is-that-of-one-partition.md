@@ -1,6 +1,6 @@
 # `prune --min-free` took partition 0's table for the whole pool
 
-A tester put 4,400 empty files into one plain directory in partition 0 of 8. That partition's table was 60% full, and the pool's 8%.
+An independent test put 4,400 empty files into one plain directory in partition 0 of 8. That partition's table was 60% full, and the pool's 8%.
 `prune --min-free 70%` then removed every cache entry, and still reported too few free slots. `statfs` and `top` had the same wrong figure.
 
 Nothing counts the table's entries, so a host samples 256 buckets. I had kept the sample in partition 0, assuming that hashing makes all partitions equal.

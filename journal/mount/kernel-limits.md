@@ -1,6 +1,6 @@
 # Which open cases the kernel rules out
 
-25 scripts were first classed as limits of the kernel, each with a one-line argument. This is a second reading of each argument, by someone who had not written it.
+25 scripts were first classed as limits of the kernel, each with a one-line argument. This is a second, independent reading of each argument.
 18 hold. One more is the kernel's fault by an experiment, although its argument was wrong. [Six do not hold](#arguments-that-do-not-hold), and are open bugs again. Those six only fail or wait.
 
 A script is a limit if every reply and notification that passes it breaks another promise. That a fix is expensive, or was not found, does not count.

@@ -38,7 +38,7 @@ it would take two round trips instead of one, and so would each read of it.
 A read from another partition cannot share a batch with the comparison of its inode, since the parts have no order. `PartitionSpaceTest` shows the wrong bytes,
 with a valid checksum, when a defect patch merges the two batches.
 
-## What a tester found
+## What independent testing found
 
 | Find | Cause | Fix |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Replication had run only on one machine. This is its check on virtual machines, by someone who did not write it.
+Replication had run only on one machine. This is its independent check on virtual machines.
 The promises held, and most speed targets were missed.
 
 | Promise | Evidence |

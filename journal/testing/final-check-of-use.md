@@ -1,6 +1,6 @@
 # Final check of use and of old formats
 
-A tester who wrote none of the code followed the shortened manual with the unpacked Debian package. No product bug was found. Speed was not measured.
+An independent check followed the shortened manual with the unpacked Debian package. No product bug was found. Speed was not measured.
 
 The seven jobs ran on dd9e2e2e. All formats, the machine replacements, a rolling restart, the outage and the example of `access.md` ran on f080196b.
 
@@ -48,7 +48,7 @@ After importing an export, two removed base files existed again, as documented. 
 
 ## Two failed runs
 
-- The tester's script ran `machine remove --add` before the new server listened, ignored the refusal, and destroyed a second machine. That lost both copies of a partition, and reads gave EIO. The corrected script passed twice.
+- The check's script ran `machine remove --add` before the new server listened, ignored the refusal, and destroyed a second machine. That lost both copies of a partition, and reads gave EIO. The corrected script passed twice.
 - One format run timed out, because a daemon exited three minutes after its comparison had passed. Other tests on the machine were creating mount namespaces, which keep a copy of a mount. That cause is likely but unproven. Two repeats passed.
 
 ## Not run

@@ -141,7 +141,7 @@ One more independent reading gave these verdicts. The gaps in the last column ar
 
 ## Changes after ad55577
 
-The independent testers of each fix also read its changes of existing tests.
+The independent check of each fix also read its changes of existing tests.
 
 | Change | Verdict |
 |---|---|
@@ -150,18 +150,18 @@ The independent testers of each fix also read its changes of existing tests.
 | `CallerStateTest` (f21ae31), and the tests of aeb4bac, bd6fcca and de34310 | At least as strict |
 | The HTTP, `export` and `prune` scripts (a90864f, 878dda6, 514e56d) | As strict or stricter. `prune` has its test of a rename after the scan again |
 | The renames among moved directories (f33fe67) | Stricter: EINVAL is no longer excused |
-| Two cases of `WritableMappingTest` (04158f6) | The same content, but an ambiguous zero now gives EIO. That accepts a weaker behaviour, which the tester reached in plain use |
+| Two cases of `WritableMappingTest` (04158f6) | The same content, but an ambiguous zero now gives EIO. That accepts a weaker behaviour, which the independent check reached in plain use |
 
-The changes of f93bc50, e32c99b, 1fc444a, 74ab003 and e741cd3 are at least as strict too, and so are those of `HttpTest.RoundTrips`, `connectors_harness.py` and the defect patch `replication09-restart-keeps-role`. A reviewer found these two weaker, and both were repaired:
+The changes of f93bc50, e32c99b, 1fc444a, 74ab003 and e741cd3 are at least as strict too, and so are those of `HttpTest.RoundTrips`, `connectors_harness.py` and the defect patch `replication09-restart-keeps-role`. A review found these two weaker, and both were repaired:
 
 | Test | Change | Why |
 |---|---|---|
-| The simulator's scripted races | Their files are created without an execute bit | A change of an executable now writes the lock entry, which hid three injected defects. No scripted race or crash point covered that word any more. CTest now runs every scripted test with both modes. A first repair looped over them inside the races, and a reviewer found that it summed their counts against the old limits |
+| The simulator's scripted races | Their files are created without an execute bit | A change of an executable now writes the lock entry, which hid three injected defects. No scripted race or crash point covered that word any more. CTest now runs every scripted test with both modes. A first repair looped over them inside the races, and a review found that it summed their counts against the old limits |
 | `SampleDoesNotFavorSmallDirectories` | Four hosts evict in turn, instead of one | With its defect injected, it passed 8 of 150 runs, and now none of 120. Repeating the eviction on one host did not help: 10 of 150. It had lost the check that other hosts evict nothing more, which is back |
 
 ## Changes after 8f41ed4
 
-The independent testers of each fix read its changes of existing tests.
+The independent check of each fix read its changes of existing tests.
 
 | Change | Verdict |
 |---|---|
@@ -174,7 +174,7 @@ The independent testers of each fix read its changes of existing tests.
 
 ## Changes after b8b171a
 
-| Change | Verdict of an independent tester |
+| Change | Verdict of an independent check |
 |---|---|
 | `primary_replicates_change_of_damaged_page` (ca103f5) | As strict, with one more check. It fails in 4 of 4 runs on a build with its bug |
 | `pause_daemon()` in six scripts (26813c8) | As strict: all six still fail on builds with their bugs. The two scripts of reservations miss theirs if no pause hits a loan, before (8 of 52 runs) and after (21 of 54); a larger sample of such hits showed no clear difference |
@@ -188,7 +188,7 @@ A language model that wrote none of these changes compared them, as of 5abd46dd,
 | Change | Verdict |
 |---|---|
 | `racing_rename_hides_submount_of_moved_directory` | **Repaired.** The new check of EBUSY made hundreds of lookups between the racing renames and the listing, although the bug was a state that the thread's last rename left. That check now comes first. It passed 4 of 4 runs, and was not run on a build with the bug |
-| `WriteIsDelayedOnlyWhileItsHostEvictsFromANearlyFullPool` (b771cab3) | **Repaired.** It had to go, since it required a delay for another host's excess. But its replacements exceed only a budget. `WriteIsDelayedWhileItsHostEvictsFromAPoolThatItHasNearlyFilled` has the full pool again. At 97% the delay is proportional, and below the former 0.5 s. The reviewer landed it without a run after a rebase onto 9a29eaab, with which it failed: one claim then covered the excess. cde63fef gave it smaller entries |
+| `WriteIsDelayedOnlyWhileItsHostEvictsFromANearlyFullPool` (b771cab3) | **Repaired.** It had to go, since it required a delay for another host's excess. But its replacements exceed only a budget. `WriteIsDelayedWhileItsHostEvictsFromAPoolThatItHasNearlyFilled` has the full pool again. At 97% the delay is proportional, and below the former 0.5 s. It landed without a run after a rebase onto 9a29eaab, with which it failed: one claim then covered the excess. cde63fef gave it smaller entries |
 | A server fault of 14 s lasts until every host has reconnected (baec7a88) | **Not accepted, and reverted.** The old definition was wrong by the probe interval of 250 ms. The new one accepts EIO on all hosts until the slowest has reconnected, for up to 60 s for each host. No scenario plans such a fault, so only a stalled injector reaches it. It should end for each host separately, a few probe intervals after both the server and that host are running |
 | The visibility model saves a page before another host extends it | **Repaired.** It avoided the EIO instead of expecting it, so no random sequence had an extension of a dirty page. Half of those extensions now come first. The saving may then give EIO, and the content must equal that on tmpfs. Two first versions allowed one and two errors from `close`, and failed: each `close` reports the error until an `fsync` has |
 
@@ -202,7 +202,7 @@ A language model that wrote none of these changes compared them, as of 5abd46dd,
 | `primary_replicates_change_of_damaged_page`, `ReplicaRepairsADamagedPageThatABatchChanges`, `move_back_to_retired_files_names_remedy` | Corrected behaviour. The second also forbids a failover |
 | `ReplicaFileTest` | Follows the new interface. One case now calls `verify_page` itself, since the batch detects damage and `Change` does not |
 | `RebootTest`, `HostRecordTest`, `HostFailureTest`, `ObsoleteStateTest`, `ReformatTest`, the simulator's operator, `run-main-job` | Corrected behaviour: `--powered-off` has the old effect, and three of them also check a plain `fence`. No random simulation has a plain `fence` of a mapped host |
-| `run-systemd` | Corrected behaviour, by reading. Neither its author nor CI has run it |
+| `run-systemd` | Corrected behaviour, by reading. It was not run, and CI does not run it |
 | `RecoveryAndFenceOfItsTemporaryIncarnation` | As strict. It looked weaker without `is_powered_off`, but its hosts share a machine, so that option decides nothing |
 | `cache_entry_paths.h`, `ImmutabilityAddsNoneToRename` | Corrected behaviour, with the same limit |
 | The history checker accepts a failed `fsck` (f469e6f6) | The old checker contradicted the manual. It needs that one message, an unreplicated pool and an overlapping restart, and four other cases are tested to be violations |
