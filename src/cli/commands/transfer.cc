@@ -81,7 +81,7 @@ void define_export(CLI::App& program) {
       program, "export",
       "Write the files of a pool to standard output as a tar stream, while other hosts use it",
       "poolfs export /dev/shm/pool > pool.tar\n"
-      "poolfs export --include-sealed --striped old/*/pool old/*/pool.[0-9] > pool.tar");
+      "poolfs export --include-sealed --striped old/*/pool* > pool.tar");
   add_pool_arguments(command, arguments->pool);
   command.add_flag("--include-sealed", arguments->includes_sealed,
                    "Also export the sealed subtrees of the base image, as ordinary files");
