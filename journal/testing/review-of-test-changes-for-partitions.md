@@ -64,7 +64,7 @@ P5's limit on one file's reserved blocks, the calls after a timed-out write, and
 
 ## Second review
 
-Another reader, who wrote none of the changes, compared `tests/`, `specs/`, `.ci/` and the sanitizer options from d8e12810 to f080196b, and read the first reader's repairs.
+Another reader, who wrote none of the changes, compared `tests/`, `specs/`, `.ci/` and the sanitizer options from d8e12810 to 3a1f90dc, and read the first reader's repairs.
 Each repaired test passed at least 30 times in a row on a loaded machine, in the release build. Nobody else has checked these repairs.
 
 ### Weaker, and repaired
@@ -108,3 +108,14 @@ An expired wait was a set-up error before too. A poll of 20 ms acts sooner after
 | The first reader's repairs (21f4a80a, b87d2345) | Stricter than what they replaced |
 | Shorter removal logs (b8a188b9) | The required count of `exhaust-records` follows from the heaps' capacities, and the logs' length is no input of it. The earlier fall to 2,352 files stands |
 | Fewer default entries on a disk (d5ccf51a) | Only above 4 GiB. The fault tests' pool has 1 GiB |
+| A headroom of records (8eac23ce) | It changes no reported capacity, and so no required count |
+| `unmount_leaves_size_of_linked_file_outdated` (b53fb4cb) | Stricter. An outdated size is still its expected failure, and one without a mark now fails it |
+| `unmount_after_*_gives_ebusy`, `damaged_slot_of_primary_hides_file` | Their steps moved into shared files |
+| `PruneUseTest.ReadAndExecutionUpdateAccessTimeUnlessNoAtime` (93709ad4) | Waits for the RELEASE before another host reads the time. The same files must be listed |
+
+### Relaxed, and accepted
+
+| Change | Verdict |
+|---|---|
+| The history checker excuses EFAULT for a load with `--fill` (3ff56a7a) | The checker was wrong: the manual of 1.2.0 already gives SIGBUS for any fault on a file that is open with `O_RDWR` on a full pool. Like the excuse for stores, it does not check that the pool was full then. A wrong value, and an error of the same workload's `pread`, are still reported |
+| Two `HttpTest` downloads write to the last bytes, not the first (4f2f205e) | They now cover the case that gave wrong bytes. A write to bytes that were sent no longer ends the download, whose body is still that of its tag. These two no longer cover that case |
