@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Takes a pool from 4 to 8 machines and then to 6, under a verified load at half of its capacity.
+"""Takes a pool from 4 to 8 machines and twice its size, and then to 6 machines.
 
+A verified load runs at half of the capacity.
 Each machine is a server process on a core of its own, so the servers limit the capacity. The
 gateways and the load get the other cores, of which there should be at least 16 idle ones. Exits
 with status 1 if a request fails, or if a target is missed.
@@ -38,6 +39,10 @@ class Farm(contextlib.ExitStack):
 
     def run_command(self, *arguments: str) -> None:
         subprocess.run([self.options.poolfs, *arguments], stdout=subprocess.DEVNULL, check=True)
+
+    def fetch_pool_size(self) -> int:
+        output = subprocess.check_output([self.options.poolfs, "status", URL, "--json"])
+        return int(json.loads(output)["pool_size"])
 
     def start_process(self, cores: Sequence[int], *arguments: str) -> "subprocess.Popen[str]":
         process = subprocess.Popen(
@@ -126,6 +131,8 @@ def main() -> None:
         rate = capacity / 2
         usual_p99, _ = farm.measure_latency("no change", rate)
         latencies = [farm.measure_latency("4 to 8", rate, "machine", "add", URL, *MACHINES[4:])]
+        latencies.append(farm.measure_latency(
+            "twice the size", rate, "grow", URL, f"--size={2 * farm.fetch_pool_size()}"))
         capacity_ratio = farm.measure_capacity(8) / capacity
         latencies.append(
             farm.measure_latency("8 to 6", rate, "machine", "remove", URL, *MACHINES[:2]))

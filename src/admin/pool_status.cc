@@ -109,11 +109,13 @@ Result<PoolStatus> read_pool_status(const std::shared_ptr<Pool>& pool) {
   PoolStatus status;
   status.format_version = kFormatVersion;
   status.active_level = TRY(load_active_level(connection));
-  status.pool_size = geometry.pool_size;
   status.image_size = geometry.image_size;
   status.max_hosts = geometry.max_hosts;
   status.lease = std::chrono::milliseconds(geometry.lease_milliseconds);
   status.space = TRY(load_space_usage(connection));
+  status.pool_size = geometry.pool_size + (pool_context->get_capacity(Heap::kData) -
+                                           pool_context->layout.get_capacity(Heap::kData)) *
+                                              kBlockSize;
   if (pool_context->layout.is_partitioned())
     status.partition_spaces = TRY(load_partition_spaces(connection));
   status.probe_length_histogram =

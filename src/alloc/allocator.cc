@@ -124,9 +124,18 @@ void Allocator::end_attempt(bool is_committed) {
 Result<void> Allocator::free_range(Heap heap, uint64_t first_unit, uint64_t count) {
   const Layout& layout = txn_.get_layout();
   const PartitionIndex partition = layout.get_partition(heap, first_unit);
-  if (to_integer(partition) >= layout.get_partition_count() ||
-      first_unit + count >
-          layout.get_first_unit(heap, partition) + layout.get_partition_capacity(heap)) {
+  ReconnectingConnection& connection = txn_.get_connection();
+  const bool has_partition = to_integer(partition) < layout.get_partition_count();
+  const auto is_in_heap = [&] {
+    return has_partition &&
+           connection.get_pool_context()
+               .get_heap_extent(heap, partition)
+               .contains(first_unit - layout.get_first_unit(heap, partition), count);
+  };
+  // Another host may have learned of a growth first.
+  if (has_partition && layout.is_partitioned() && !is_in_heap())
+    TRY(load_partition_usage(connection, PartitionSet::make(partition)));
+  if (!is_in_heap()) {
     return make_corruption_error("{} {} is outside its heap", kHeapNames[heap],
                                  first_unit + count - 1);
   }

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "alloc/allocator.h"
+#include "common/thread/atomic_maximum.h"
 #include "txn/damaged_intents.h"
 #include "txn/worker_words.h"
 
@@ -37,15 +38,16 @@ uint32_t select_low_bits(uint32_t mask, uint32_t count) {
   return mask ^ high_bits;
 }
 
-// `words` are those of one partition.
-PerHeap<Usage> sum_usage_words(const Layout& layout, std::span<const Word> words) {
+// `words` are those of `partition`.
+PerHeap<Usage> sum_usage_words(const PoolContext& pool_context, PartitionIndex partition,
+                               std::span<const Word> words) {
   PerHeap<Usage> usage;
   for (size_t index = 0; index < words.size(); ++index)
     usage.values[index % kHeaps.size()].used += words[index].value;
   for (const Heap heap : kHeaps) {
     // The usage words are loaded one after another. If units move between two workers meanwhile,
     // the sum can be negative or exceed the capacity.
-    usage[heap].capacity = layout.get_partition_capacity(heap);
+    usage[heap].capacity = pool_context.get_heap_extent(heap, partition).get_capacity();
     usage[heap].used = std::clamp<int64_t>(static_cast<int64_t>(usage[heap].used), 0,
                                            static_cast<int64_t>(usage[heap].capacity));
   }
@@ -60,12 +62,19 @@ Result<std::vector<PerHeap<Usage>>> load_partition_usage(ReconnectingConnection&
   const size_t word_count =
       (layout.is_partitioned() ? kUsageLineCount : layout.get_worker_count()) * kHeaps.size();
   std::vector<Word> words(word_count * partitions.size());
+  const GrowthLayout growth(layout);
+  std::array<Word, kMaxPartitionCount> size_words;
   std::vector<PoolOperation> loads;
   if (layout.is_partitioned()) {
     for (const PartitionIndex partition : partitions) {
       loads.push_back(PoolOperation::make_load(
           layout.get_usage_lines(partition),
           std::span(words).subspan(loads.size() * word_count, word_count)));
+    }
+    // They come last, so that the capacity includes every counted block.
+    for (const PartitionIndex partition : partitions) {
+      loads.push_back(PoolOperation::make_load(growth.get_size_word(partition),
+                                               {&size_words[to_integer(partition)], 1}));
     }
   } else {
     loads = make_worker_loads(
@@ -74,8 +83,14 @@ Result<std::vector<PerHeap<Usage>>> load_partition_usage(ReconnectingConnection&
   }
   TRY(load_batch_or_damage(connection, loads));
   std::vector<PerHeap<Usage>> usages;
-  for (size_t start = 0; start < words.size(); start += word_count)
-    usages.push_back(sum_usage_words(layout, std::span(words).subspan(start, word_count)));
+  PoolContext& pool_context = connection.get_pool_context();
+  for (const PartitionIndex partition : partitions) {
+    if (const uint64_t size = decode_size_word(size_words[to_integer(partition)]).value_or(0))
+      raise_maximum((*pool_context.added_block_counts)[to_integer(partition)],
+                    growth.compute_added_count(size));
+    usages.push_back(sum_usage_words(
+        pool_context, partition, std::span(words).subspan(usages.size() * word_count, word_count)));
+  }
   return usages;
 }
 
@@ -114,6 +129,10 @@ PartitionAllocator::BitmapProbe PartitionAllocator::make_probe(Heap heap, uint32
 // Returns the number of the loaded words that a later probe can skip.
 Result<uint64_t> PartitionAllocator::take_loaded_units(const BitmapProbe& probe) {
   const Heap heap = probe.heap;
+  // See format/growth.h.
+  const uint64_t gap_index =
+      (layout_.get_first_unit(heap, partition_) + layout_.get_partition_capacity(heap)) /
+      kUnitsPerBitmapWord;
   for (size_t index = 0; index < probe.words.size(); ++index) {
     const uint32_t target_count =
         probe.required_count + (used_slot_count_ < kMaxUsedSlotsAfterBatch
@@ -121,6 +140,7 @@ Result<uint64_t> PartitionAllocator::take_loaded_units(const BitmapProbe& probe)
                                     : 0);
     if (held_counts_[heap] >= target_count) return index - std::min<size_t>(index, 1);
     if (changed_slots_.size() >= kMaxTakenSlots) return index;
+    if (probe.first_index + index == gap_index) continue;
     const PoolOffset address = layout_.get_bitmap_word(heap, probe.first_index + index);
     const Word word = TRY(txn_.resolve(address, probe.words[index]));
     const uint32_t mask =
@@ -159,7 +179,10 @@ Result<void> PartitionAllocator::take_from_probes(std::span<BitmapProbe> probes)
     probe.first_index += skipped_counts[heap];
     probe.words.resize(probe.words.size() - skipped_counts[heap]);
   }
-  if (layout_.is_partitioned()) record_usage(sum_usage_words(layout_, usage_words));
+  if (layout_.is_partitioned()) {
+    const PoolContext& pool_context = txn_.get_connection().get_pool_context();
+    record_usage(sum_usage_words(pool_context, partition_, usage_words));
+  }
   return {};
 }
 
@@ -220,11 +243,11 @@ Result<void> PartitionAllocator::refill_missing_units() {
 // full. Only then is the whole bitmap scanned.
 Result<void> PartitionAllocator::refill(Heap heap, uint32_t missing_count) {
   const uint32_t required_count = held_counts_[heap] + missing_count;
-  const uint64_t bitmap_word_count = get_bitmap_word_count(heap);
   ReconnectingConnection& connection = txn_.get_connection();
   for (int failed_count = 0;
        failed_count < kRandomProbeCount && (owner_.skips_full_scan_ || !is_nearly_full_[heap]);) {
-    if (!cursors_[heap]) cursors_[heap] = connection.generate_random() % bitmap_word_count;
+    if (!cursors_[heap])
+      cursors_[heap] = connection.generate_random() % get_bitmap_word_count(heap);
     const uint32_t previous_count = held_counts_[heap];
     TRY(take_from_bitmap(heap, required_count, kProbeWordCount));
     const bool has_failed = held_counts_[heap] == previous_count;
@@ -246,7 +269,7 @@ Result<void> PartitionAllocator::refill(Heap heap, uint32_t missing_count) {
   if (free_count >= required_count - held_counts_[heap]) {
     // Start the scan near the cursor, where the previous refill may have left free units.
     const uint64_t first_step = cursors_[heap].value_or(0) / kScanWordCount;
-    const uint64_t step_count = divide_up(bitmap_word_count, kScanWordCount);
+    const uint64_t step_count = divide_up(get_bitmap_word_count(heap), kScanWordCount);
     for (uint64_t step = 0; step < step_count; ++step) {
       cursors_[heap] = (first_step + step) % step_count * kScanWordCount;
       TRY(take_from_bitmap(heap, required_count, kScanWordCount));

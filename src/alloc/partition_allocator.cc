@@ -187,8 +187,7 @@ Result<void> PartitionAllocator::require(Heap heap, uint32_t count, Priority pri
 
 void PartitionAllocator::expect_units(Heap heap, uint64_t count) {
   if (is_nearly_full_[heap]) return;
-  expected_counts_[heap] =
-      std::min(count, layout_.get_partition_capacity(heap) / kExpectedFraction);
+  expected_counts_[heap] = std::min(count, get_extent(heap).get_capacity() / kExpectedFraction);
 }
 
 Result<bool> PartitionAllocator::try_require(Heap heap, uint32_t count) {

@@ -31,7 +31,7 @@ struct UnitRange {
   uint32_t count = 0;
 };
 
-// Sums the usage words of all workers, for each of `partitions`.
+// Sums the usage words of all workers, for each of `partitions`. Also learns of their growth.
 Result<std::vector<PerHeap<Usage>>> load_partition_usage(ReconnectingConnection& connection,
                                                          PartitionSet partitions);
 // The sum over all partitions.
@@ -124,9 +124,12 @@ class PartitionAllocator {
   uint32_t find_slot(Heap heap);
 
   bool has_surplus(uint32_t slot_margin = 0) const;
+  HeapExtent get_extent(Heap heap) const {
+    return txn_.get_connection().get_pool_context().get_heap_extent(heap, partition_);
+  }
   // The words of the bitmap in this partition.
   uint64_t get_bitmap_word_count(Heap heap) const {
-    return layout_.get_partition_capacity(heap) / kUnitsPerBitmapWord;
+    return get_extent(heap).get_end() / kUnitsPerBitmapWord;
   }
   void prefetch_usage_words(Heap first_heap, uint32_t count);
   Result<void> refill(Heap heap, uint32_t missing_count);

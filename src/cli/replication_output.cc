@@ -47,7 +47,7 @@ nlohmann::ordered_json make_replica_json(const MemberReport& member, const Repli
           {"highest_level", status.highest_level},
           {"term", status.record.term},
           {"failover_count", status.failover_count},
-          {"file_size", status.identity.file_size},
+          {"file_size", status.get_required_size()},
           {"synchronized_bytes", status.synchronized_bytes},
           {"copied_bytes", status.copied_bytes},
           {"is_durable", status.is_durable != 0},
@@ -59,7 +59,7 @@ nlohmann::ordered_json make_replica_json(const MemberReport& member, const Repli
 std::string describe_state(const ReplicaStatus& status) {
   if (status.role == ReplicaRole::kJoining) {
     return fmt::format("{} of {} caught up", format_size(status.synchronized_bytes),
-                       format_size(status.identity.file_size));
+                       format_size(status.get_required_size()));
   }
   if (status.is_claiming != 0) return "waits for the arbiter or its peer";
   if (status.is_serving() || status.role == ReplicaRole::kBackup) {

@@ -184,7 +184,9 @@ class Layout {
   uint64_t get_first_unit(Heap heap, PartitionIndex partition) const {
     return to_integer(partition) * partition_unit_counts_[heap];
   }
-  // The units that exist in each partition, from get_first_unit() on.
+  // The bound of a unit's distance from get_first_unit().
+  uint64_t get_partition_unit_count(Heap heap) const { return partition_unit_counts_[heap]; }
+  // The units that exist in each partition before any growth, from get_first_unit() on.
   uint64_t get_partition_capacity(Heap heap) const {
     return is_partitioned() && heap == Heap::kData ? features_.partitions.data_block_count
                                                    : partition_unit_counts_[heap];

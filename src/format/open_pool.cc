@@ -2,6 +2,7 @@
 
 #include "common/net/socket_address.h"
 #include "common/thread/parallel_tasks.h"
+#include "format/growth.h"
 #include "format/superblock.h"
 #include "pool/mapped/mapped_pool.h"
 #include "pool/partitioned/member_connection.h"
@@ -43,6 +44,9 @@ Result<std::shared_ptr<Pool>> open_partitioned_pool(const std::string& location,
       TRY(decode_superblock(first_member, TRY(fetch_unchecked_superblock(first_member))));
   if (layout.get_partition_count() != members.size())
     return make_corruption_error("{}: the label contradicts the superblock", location);
+  const PoolOffset size_word = GrowthLayout(layout).get_member_size_word();
+  for (const std::shared_ptr<Pool>& member : members)
+    dynamic_cast<RemotePool&>(*member).set_size_word(size_word);
   auto pool = make_partitioned_pool(location, layout.get_partition_map(), std::move(members));
   TRY(pool->create_connection(0)->reconnect({}));
   return pool;

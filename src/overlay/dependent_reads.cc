@@ -72,7 +72,7 @@ void add_content(ValidatedReadBatch& validated_batch, const Layout& layout,
       extent.count = {offsetof(Extent, block_count) * 8, 32};
       extent.count_scale = size_per_block;
       extent.first_index = to_integer(first_block) / kBlockSize;
-      extent.index_count = layout.get_partition_capacity(Heap::kData);
+      extent.index_count = layout.get_partition_unit_count(Heap::kData);
       validated_batch.add_dependent_bytes(inode_record, extent, base,
                                           max_block_count * size_per_block, inode_slot);
     };

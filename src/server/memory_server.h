@@ -54,6 +54,11 @@ class MemoryServer {
   Result<void> get_disk_failure() const;
   // The parts of a durable server's file whose reads have failed.
   std::vector<Region> list_failed_regions() const;
+  // For a replica: see ReplicaDriver::extend_file().
+  Result<void> extend_file() const {
+    return context_.replica->extend_file(
+        [this](uint64_t size) { return pool_->extend_file(size); });
+  }
   bool has_pool() const { return pool_ != nullptr; }
   // Null unless the server is a replica.
   ReplicaDriver* get_replica() const { return context_.replica.get(); }

@@ -240,6 +240,18 @@ void ReplicaDriver::exclude_partner(uint64_t process_id) {
   replica_.exclude_partner(process_id);
 }
 
+Result<void> ReplicaDriver::extend_file(
+    const std::function<Result<void>(uint64_t size)>& extend_memory) {
+  uint64_t size = 0;
+  visit_replica([&](const Replica& replica) { size = replica.get_due_size(); });
+  if (size == 0) return {};
+  Result<void> result = page_sums_ ? page_sums_->extend_file(size) : Result<void>();
+  if (result) result = extend_memory(size);
+  if (!result)
+    visit_replica([&](Replica& replica) { replica.record_growth_failure(result.error().code); });
+  return result;
+}
+
 Result<PrimaryRun*> ReplicaDriver::find_run(uint64_t run_id) {
   PrimaryRun* run = replica_.get_primary_run();
   if (run == nullptr || run->get_history().get_run_id() != run_id) return make_error(ECANCELED);
@@ -338,15 +350,16 @@ Result<ScrubReply> ReplicaDriver::scrub_region(Region region, ScrubMode mode) {
 // paged.
 void ReplicaDriver::run_scrubber(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "replica-scrub");
-  const uint64_t segment_count =
-      divide_up(configuration_.file.memory.get_size(), kScrubSegmentSize);
   const auto period = configuration_.scrub_period;
-  if (segment_count == 0 || !sleep_unless_stopped(period, stop_token)) return;
+  if (configuration_.file.memory.get_size() == 0 || !sleep_unless_stopped(period, stop_token))
+    return;
   uint64_t step = 0;
+  uint64_t segment_count = 0;
   do {
-    // This fails only for a file that was overwritten.
-    std::ignore =
-        scrub_region(*replica_.get_scrub_segment(step++ % segment_count), ScrubMode::kRepair);
+    segment_count = divide_up(replica_.load_required_size(), kScrubSegmentSize);
+    // These fail only for a file that was overwritten.
+    if (const Result<Region> segment = replica_.get_scrub_segment(step++ % segment_count))
+      std::ignore = scrub_region(*segment, ScrubMode::kRepair);
   } while (sleep_unless_stopped(
       std::max<std::chrono::milliseconds>(period / segment_count, std::chrono::milliseconds(1)),
       stop_token));

@@ -57,6 +57,9 @@ class ReplicaDriver : private ReplicaEnvironment {
   void set_arbiters(std::vector<std::string> addresses);
   void set_assignment(const ReplicaAssignment& assignment);
   void exclude_partner(uint64_t process_id);
+  // Performs a due extension of the sums file, and calls `extend_memory`, without the mutex. Calls
+  // must not overlap.
+  Result<void> extend_file(const std::function<Result<void>(uint64_t size)>& extend_memory);
   // An event loop has had a queue for a long time. Takes no lock.
   void record_backlog() { has_backlog_.store(true, std::memory_order_relaxed); }
   // See LoadMonitor. Takes no lock.

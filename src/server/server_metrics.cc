@@ -30,7 +30,7 @@ std::vector<MetricSample> make_replica_samples(const ReplicaStatus& status) {
        status.record.term},
       {"replica_failovers_total", "How often this replica continued without its partner",
        status.failover_count},
-      {"replica_file_bytes", "Size of the member", status.identity.file_size},
+      {"replica_file_bytes", "Size of the member", status.get_required_size()},
       {"replica_synchronized_bytes", "Bytes of this replica that are known to be current",
        status.synchronized_bytes},
       {"replica_copied_bytes", "Bytes that the latest catch-up has received", status.copied_bytes},

@@ -46,6 +46,7 @@ PoolContext::PoolContext(const PoolContext& origin, HostIndex host_index, uint64
       slot_hints(origin.slot_hints),
       identity(origin.identity),
       abandoned_writes(origin.abandoned_writes),
+      added_block_counts(origin.added_block_counts),
       abort_source(origin.abort_source) {}
 
 bool PoolContext::confirm_membership(const Word& word) {

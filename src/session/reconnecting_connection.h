@@ -17,6 +17,7 @@
 
 #include "common/os/environment.h"
 #include "common/thread/deferred_tasks.h"
+#include "format/growth.h"
 #include "format/words.h"
 #include "pool/mapped/pool_memory.h"
 #include "session/pool_identity.h"
@@ -39,6 +40,18 @@ struct PoolContext {
   // Returns false, and ends this incarnation, if the host record `word` is no longer its own.
   bool confirm_membership(const Word& word);
 
+  // Both may lack the blocks of a growth since the latest load_partition_usage().
+  HeapExtent get_heap_extent(Heap heap, PartitionIndex partition) const {
+    return {layout.get_partition_capacity(heap),
+            heap == Heap::kData ? (*added_block_counts)[to_integer(partition)].load() : 0};
+  }
+  uint64_t get_capacity(Heap heap) const {
+    uint64_t capacity = 0;
+    for (const PartitionIndex partition : layout.get_partitions())
+      capacity += get_heap_extent(heap, partition).get_capacity();
+    return capacity;
+  }
+
   const std::shared_ptr<Pool> pool;
   const Layout layout;
   Environment& environment;
@@ -50,6 +63,9 @@ struct PoolContext {
   const std::shared_ptr<PoolIdentity> identity;
   // The tasks that resolve abandoned writes. All incarnations share them.
   const std::shared_ptr<DeferredTasks<ReconnectingConnection&>> abandoned_writes;
+  // By partition. They only rise, and all incarnations share them.
+  using BlockCounts = std::array<std::atomic<uint64_t>, kMaxPartitionCount>;
+  const std::shared_ptr<BlockCounts> added_block_counts = std::make_shared<BlockCounts>();
   std::atomic<bool> is_fenced = false;
   // Set by an operation that has found the host record expired and renews the lease itself. The
   // heartbeat would then see a live record, and miss that reclaimers may have ignored the hazard

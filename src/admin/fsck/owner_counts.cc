@@ -88,6 +88,8 @@ bool OwnerCounts::is_leaked(Heap heap, uint64_t unit) const {
 
 Result<void> OwnerCounts::compare_with_bitmap(ReconnectingConnection& connection, Heap heap) {
   HeapAccount& account = accounts_[heap];
+  const Usage usage = TRY(load_heap_usage(connection))[heap];
+  account.capacity = usage.capacity;
   Result<void> first_mismatch;
   std::vector<Word> words;
   for (uint64_t start = 0; start < layout_.get_bitmap_word_count(heap); start += kWordsPerBatch) {
@@ -98,8 +100,9 @@ Result<void> OwnerCounts::compare_with_bitmap(ReconnectingConnection& connection
       const bool is_free = extract_bits(words[index / kUnitsPerBitmapWord].value,
                                         index % kUnitsPerBitmapWord, 1) == 0;
       const PartitionIndex partition = layout_.get_partition(heap, unit);
-      const bool exists =
-          unit - layout_.get_first_unit(heap, partition) < layout_.get_partition_capacity(heap);
+      const bool exists = connection.get_pool_context()
+                              .get_heap_extent(heap, partition)
+                              .contains(unit - layout_.get_first_unit(heap, partition), 1);
       account.free += is_free && exists ? 1 : 0;
       if (!is_free && !is_claimed_[heap][unit]) add_leaked_unit(heap, unit);
       if (is_free && is_claimed_[heap][unit] && first_mismatch) {
@@ -109,10 +112,9 @@ Result<void> OwnerCounts::compare_with_bitmap(ReconnectingConnection& connection
     }
   }
   TRY(std::move(first_mismatch));
-  const uint64_t used_count = TRY(load_heap_usage(connection))[heap].used;
-  if (used_count != account.capacity - account.free) {
+  if (usage.used != account.capacity - account.free) {
     return make_corruption_error("the usage words count {} units, but the bitmap has {}",
-                                 used_count, account.capacity - account.free);
+                                 usage.used, account.capacity - account.free);
   }
   return heap == Heap::kLine || heap == Heap::kPage ? check_unused_words(connection, heap)
                                                     : Result<void>();

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
+#include "cli/change_progress.h"
 #include "cli/command.h"
-#include "cli/progress_line.h"
 #include "cli/report_output.h"
 #include "tools/replicas/machine_change.h"
 
@@ -58,17 +58,10 @@ Result<int> run_listing(const MachineArguments& arguments) {
 
 Result<int> run_change(const MachineArguments& arguments) {
   ProgressLine progress;
-  const ChangeObserver observer{
-      .show_progress = [&](const std::string& text) { progress.show_text(text); },
-      .report_move =
-          [&](const std::string& text) {
-            progress.clear_line();
-            fmt::print("{}\n", text);
-            std::fflush(stdout);
-          }};
-  const Result<MachineTable> table = change_machines(
-      TRY(parse_pool_url(arguments.pool.location)),
-      TRY(load_token_key(arguments.pool.options.token_file)), arguments.change, observer);
+  const Result<MachineTable> table =
+      change_machines(TRY(parse_pool_url(arguments.pool.location)),
+                      TRY(load_token_key(arguments.pool.options.token_file)), arguments.change,
+                      make_change_observer(progress));
   progress.clear_line();
   print_machines(TRY(table));
   for (const std::string& machine : arguments.change.removed_machines)

@@ -288,7 +288,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   // follows.
   if (can_evict && has_changes) retry_time = later_time;
   max_unreported_usages_.clear();
-  const TreeUsage half_pool = compute_protected_usage(layout, 1);
+  const TreeUsage half_pool = compute_protected_usage(volume_.get_pool_context(), 1);
   const TreeUsage capacity = half_pool + half_pool;
   for (const CacheTree& tree : trees) {
     const TreeUsage limit = can_evict ? tree.get_limit(pressure_limit) : kUnlimitedUsage;

@@ -353,7 +353,7 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
   std::multimap<int64_t, const CacheTree*, std::greater<>> trees_by_size;
   for (const CacheTree& tree : trees) trees_by_size.emplace(get_known_usage(tree).*count, &tree);
 
-  int64_t protected_size = compute_protected_usage(volume_.get_layout(), trees.size()).*count;
+  int64_t protected_size = compute_protected_usage(volume_.get_pool_context(), trees.size()).*count;
   if (scope == EvictionScope::kOwnTree) {
     const auto tree = std::ranges::find(trees, consumer.tree, &CacheTree::get_index);
     if (tree == trees.end()) return false;

@@ -183,7 +183,9 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
         // In a tree with a budget, eviction makes the space, but for at most half a partition.
         if (TRY(check_file_blocks(context, inode.record.cache_tree, new_count)) &&
             (!context.layout.is_partitioned() ||
-             range.end - range.first <= context.layout.get_partition_capacity(Heap::kData) / 2)) {
+             range.end - range.first <=
+                 context.txn.get_connection().get_pool_context().get_capacity(Heap::kData) /
+                     context.layout.get_partition_count() / 2)) {
           return 0;
         }
         const BlockRange spare = get_spare_range(context.layout, hole_count, false);

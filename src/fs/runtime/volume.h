@@ -61,6 +61,7 @@ class Volume {
 
   Membership& get_membership() { return membership_; }
   const Layout& get_layout() const { return membership_.get_pool_context().layout; }
+  const PoolContext& get_pool_context() const { return membership_.get_pool_context(); }
   Environment& get_environment() const { return membership_.get_pool_context().environment; }
   bool is_remote() const { return membership_.get_pool_context().pool->is_remote(); }
   const BackendProfile& get_profile() const { return get_backend_profile(is_remote()); }

@@ -43,9 +43,9 @@ double compute_common_limit(std::span<const double> sizes, double deficit) {
 
 }  // namespace
 
-TreeUsage compute_protected_usage(const Layout& layout, size_t tree_count) {
+TreeUsage compute_protected_usage(const PoolContext& pool_context, size_t tree_count) {
   return combine_heaps([&](Heap heap) {
-    return compute_protected_count(heap, layout.get_capacity(heap), tree_count);
+    return compute_protected_count(heap, pool_context.get_capacity(heap), tree_count);
   });
 }
 

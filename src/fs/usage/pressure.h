@@ -7,7 +7,7 @@
 namespace poolfs {
 
 // The pressure limit never shrinks a tree below this: an equal part of half the pool.
-TreeUsage compute_protected_usage(const Layout& layout, size_t tree_count);
+TreeUsage compute_protected_usage(const PoolContext& pool_context, size_t tree_count);
 
 // `trees` has the usage of each tree with a budget, and is not empty.
 TreeUsage compute_pressure_limit(const PerHeap<Usage>& heaps, std::span<const TreeUsage> trees);

@@ -20,8 +20,8 @@ class ChangeLog {
   // Returns once every change that has ended is durable. No LoggedChange may exist in this thread.
   // A failure of this function or the next one is permanent, and stops the server's output.
   virtual Result<void> flush_changes() = 0;
-  // Writes all page sums to their file. Only the first change may follow it.
-  virtual void save_page_sums() = 0;
+  // Writes the first `count` page sums to their file. Only the first change may follow it.
+  virtual void save_page_sums(size_t count) = 0;
   // Writes zeros to an unreadable page of the image, which makes its drive remap the sectors.
   virtual Result<void> erase_page(PoolOffset offset) = 0;
 

@@ -24,8 +24,8 @@ bool try_populate_pages(std::span<std::byte> bytes, int advice) {
 void PageLoader::visit_paged_parts(Region region, const auto& visit) const {
   for (const Region& paged : paged_regions_) {
     const uint64_t start = to_integer(std::max(region.offset, paged.offset));
-    const uint64_t end =
-        to_integer(std::min(region.offset + region.size, paged.offset + paged.size));
+    const uint64_t end = to_integer(std::min(
+        {region.offset + region.size, paged.offset + paged.size, PoolOffset{memory_.get_size()}}));
     if (start >= end) continue;
     const uint64_t page_start = start - start % kPageSize;
     visit(memory_.get_bytes({PoolOffset{page_start}, round_up(end, kPageSize) - page_start}));

@@ -49,6 +49,12 @@ size_t ContentChecksum::compute_storage_size(uint64_t file_size, uint64_t page_s
   return page_count + 1 + std::min(page_count, kMaxChangedPageCount);
 }
 
+size_t ContentChecksum::compute_storage_size(const PoolMemory& memory, uint64_t size,
+                                             uint64_t page_size) {
+  return compute_storage_size(memory.get_initial_size(), page_size) +
+         divide_up(size - memory.get_initial_size(), page_size);
+}
+
 ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
                                  std::vector<Region> covered_regions, bool is_maintained,
                                  uint64_t page_size, std::span<uint64_t> storage, ChangeLog* log,
@@ -58,23 +64,29 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
       covered_regions_(std::move(covered_regions)),
       page_size_(page_size),
       log_(log),
-      private_storage_(storage.empty() ? compute_storage_size(memory.get_size(), page_size) : 0),
+      initial_page_count_(divide_up(memory.get_initial_size(), page_size)),
+      private_storage_(
+          storage.empty() ? compute_storage_size(memory, memory.get_max_size(), page_size) : 0),
+      page_sums_(get_page_count(), divide_up(memory.get_max_size(), page_size)),
+      storage_(storage.empty() ? private_storage_ : storage),
       header_copy_(std::min(memory.get_size(), kMemberHeaderSize)) {
-  if (storage.empty()) storage = private_storage_;
-  stored_sums_ = storage.first(divide_up(memory.get_size(), page_size));
-  page_sums_.assign(stored_sums_.begin(), stored_sums_.end());
-  changed_pages_ = storage.subspan(page_sums_.size());
+  changed_pages_ = storage_.first(compute_storage_size(memory.get_initial_size(), page_size))
+                       .subspan(initial_page_count_);
+  const std::span<uint64_t> sums = get_page_sums();
+  for (size_t index = 0; index < sums.size(); ++index)
+    sums[index] = storage_[get_storage_index(index)];
   update_header_copy({PoolOffset{}, header_copy_.size()});
 
   Word word;
   if (is_maintained) memory.try_load(address, word);
-  const bool has_current_sums =
-      word == Word{std::reduce(page_sums_.begin(), page_sums_.end()), kValidTag};
-  std::vector<uint64_t> computed_sums = compute_page_sums(loader, has_current_sums);
-  if (!adopt_stored_sums(word, computed_sums)) page_sums_ = std::move(computed_sums);
-  std::ranges::copy(page_sums_, stored_sums_.begin());
-  if (log_ != nullptr && !has_current_sums) log_->save_page_sums();
-  sum_ = std::reduce(page_sums_.begin(), page_sums_.end());
+  const bool has_current_sums = word == Word{std::reduce(sums.begin(), sums.end()), kValidTag};
+  const std::vector<uint64_t> computed_sums = compute_page_sums(loader, has_current_sums);
+  if (!adopt_stored_sums(word, computed_sums)) std::ranges::copy(computed_sums, sums.begin());
+  for (size_t index = 0; index < sums.size(); ++index)
+    storage_[get_storage_index(index)] = sums[index];
+  if (log_ != nullptr && !has_current_sums)
+    log_->save_page_sums(compute_storage_size(memory, memory.get_size(), page_size));
+  sum_ = std::reduce(sums.begin(), sums.end());
   initial_stored_sum_ = word.tag == kValidTag ? word.value : sum_;
   if (!marks_.empty() || initial_stored_sum_ != sum_) {
     state_ = ChecksumState::kDamaged;
@@ -85,7 +97,7 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
 
 std::vector<uint64_t> ContentChecksum::compute_page_sums(const PageLoader* loader,
                                                          bool trusts_paged_sums) const {
-  std::vector<uint64_t> sums = page_sums_;
+  std::vector<uint64_t> sums(get_page_sums().begin(), get_page_sums().end());
   const auto compute_part = [&](size_t task_index) {
     const uint64_t end_index = std::min((task_index + 1) * kPagesPerTask, sums.size());
     for (uint64_t index = task_index * kPagesPerTask; index < end_index; ++index) {
@@ -107,15 +119,16 @@ bool ContentChecksum::adopt_stored_sums(const Word& word, std::span<const uint64
   if (word == Word{} || changed_count >= changed_pages_.size()) return false;
   const std::span<const uint64_t> stored_indexes = changed_pages_.subspan(1, changed_count);
   const PageIndexes changed_pages(stored_indexes.begin(), stored_indexes.end());
-  uint64_t unchanged_sum = std::reduce(page_sums_.begin(), page_sums_.end());
+  const std::span<uint64_t> sums = get_page_sums();
+  uint64_t unchanged_sum = std::reduce(sums.begin(), sums.end());
   for (const uint64_t index : changed_pages) {
-    if (index >= page_sums_.size()) return false;
-    unchanged_sum -= page_sums_[index];
+    if (index >= sums.size()) return false;
+    unchanged_sum -= sums[index];
   }
   if (unchanged_sum + changed_count != word.value) return false;
-  for (const uint64_t index : changed_pages) page_sums_[index] = computed_sums[index];
-  for (uint64_t index = 0; index < page_sums_.size(); ++index) {
-    if (page_sums_[index] != computed_sums[index]) mark_page(index);
+  for (const uint64_t index : changed_pages) sums[index] = computed_sums[index];
+  for (uint64_t index = 0; index < sums.size(); ++index) {
+    if (sums[index] != computed_sums[index]) mark_page(index);
   }
   return true;
 }
@@ -197,14 +210,24 @@ std::optional<uint64_t> ContentChecksum::find_marked_page(uint64_t mark_id) cons
 }
 
 uint64_t ContentChecksum::get_page_sum(uint64_t page_index) const {
-  return __atomic_load_n(&page_sums_[page_index], __ATOMIC_RELAXED);
+  return __atomic_load_n(&page_sums_.get_values()[page_index], __ATOMIC_RELAXED);
+}
+
+// `bytes` are within one page.
+uint64_t ContentChecksum::compute_part_sum(PoolOffset offset,
+                                           std::span<const std::byte> bytes) const {
+  static constexpr std::array<std::byte, kDefaultPageSize> kZeros{};
+  const uint64_t sum = compute_sum(offset, bytes);
+  if (to_integer(offset) < memory_.get_initial_size()) return sum;
+  return sum - compute_sum(offset, std::span(kZeros).first(bytes.size()));
 }
 
 uint64_t ContentChecksum::compute_page_sum(uint64_t page_index,
                                            std::span<const std::byte> bytes) const {
   uint64_t sum = 0;
   visit_covered_parts(get_page(page_index), [&](Region part) {
-    sum += compute_sum(part.offset, bytes.subspan(to_integer(part.offset) % page_size_, part.size));
+    sum += compute_part_sum(part.offset,
+                            bytes.subspan(to_integer(part.offset) % page_size_, part.size));
   });
   return sum;
 }
@@ -261,10 +284,10 @@ void ContentChecksum::store_repaired_words(PoolOffset offset, std::span<const st
 // version, so it needs no order.
 void ContentChecksum::add_to_sums(uint64_t page_index, uint64_t difference) {
   const uint64_t page_sum = get_page_sum(page_index) + difference;
-  __atomic_store_n(&page_sums_[page_index], page_sum, __ATOMIC_RELAXED);
+  __atomic_store_n(&page_sums_.get_values()[page_index], page_sum, __ATOMIC_RELAXED);
   const LoggedChange change(log_);
-  change.add_page_sum(page_index);
-  stored_sums_[page_index] = page_sum;
+  change.add_page_sum(get_storage_index(page_index));
+  storage_[get_storage_index(page_index)] = page_sum;
   sum_ += difference;
 }
 
@@ -285,7 +308,8 @@ ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> r
   parts_.reserve(regions.size());
   for (const Region& covered : checksum.covered_regions_) {
     uint64_t previous_end = to_integer(covered.offset);
-    const uint64_t covered_end = previous_end + covered.size;
+    const uint64_t covered_end =
+        std::max(previous_end, std::min(previous_end + covered.size, checksum.memory_.get_size()));
     for (const Region& region : regions) {
       const uint64_t offset = std::min(to_integer(region.offset), covered_end);
       const uint64_t end = offset + std::min(region.size, covered_end - offset);
@@ -309,7 +333,8 @@ ContentChecksum::Change::Change(ContentChecksum& checksum, std::vector<Region> r
   for (const auto& [region, page_position] : parts_) {
     ChangedPage& page = pages_[page_position];
     if (!page.is_replaced)
-      page.difference -= compute_sum(region.offset, checksum.memory_.get_bytes(region));
+      page.difference -=
+          checksum.compute_part_sum(region.offset, checksum.memory_.get_bytes(region));
   }
   checksum.store_changed_pages(pages_ | std::views::transform(&ChangedPage::index));
 }
@@ -336,7 +361,8 @@ ContentChecksum::Change::~Change() {
   for (const auto& [region, page_position] : parts_) {
     ChangedPage& page = pages_[page_position];
     if (page.is_excluded) continue;
-    page.difference += compute_sum(region.offset, checksum_.memory_.get_bytes(region));
+    page.difference +=
+        checksum_.compute_part_sum(region.offset, checksum_.memory_.get_bytes(region));
     checksum_.update_header_copy(region);
   }
   for (ChangedPage& page : pages_) {

@@ -15,12 +15,16 @@
 // 4. The process keeps a copy of the file's header as of its latest Change. The covered parts of
 //    that copy are undamaged, unless they were damaged at the start.
 // 5. Only the constructor reads the storage, so damage to it does not affect this process.
+// 6. Beyond the memory's initial size, a page of zeros has the sum 0, and the sums follow all other
+//    elements of the storage. So a growth only appends zeros to the storage.
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <optional>
 
+#include "common/bits.h"
+#include "common/os/zeroed_array.h"
 #include "pool/durable/change_log.h"
 #include "pool/mapped/pool_memory.h"
 
@@ -79,10 +83,15 @@ class ContentChecksum {
 
   // The number of elements of the constructor's `storage`.
   static size_t compute_storage_size(uint64_t file_size, uint64_t page_size = kDefaultPageSize);
+  // The same for a `memory` that has grown to `size`. Its initial size is a multiple of
+  // `page_size`.
+  static size_t compute_storage_size(const PoolMemory& memory, uint64_t size,
+                                     uint64_t page_size = kDefaultPageSize);
 
   // Reads all `covered_regions`, which are word-aligned, disjoint and ascending, and stores nothing
   // in `memory`. The word at `address` is compared with the result only if `is_maintained`.
   // `storage` is empty, or keeps the expected sums for the next process. It may have any content.
+  // It suffices for the memory's maximum size, and its part for the absent pages is not accessed.
   // `log` and `loader` are those of a durable server. Paged regions are then read only if `storage`
   // does not belong to the word.
   ContentChecksum(const PoolMemory& memory, PoolOffset address, std::vector<Region> covered_regions,
@@ -106,7 +115,7 @@ class ContentChecksum {
   void store_expected_sum();
 
   // These are thread-safe. The part of a region that exceeds the file is ignored.
-  uint64_t get_page_count() const { return page_sums_.size(); }
+  uint64_t get_page_count() const { return divide_up(memory_.get_size(), page_size_); }
   Region get_page(uint64_t page_index) const;
   void append_pages(Region region, PageIndexes& pages) const;
   // Only the pages that `region` covers in part.
@@ -143,8 +152,15 @@ class ContentChecksum {
  private:
   // Calls `visit` with the Region of each covered part.
   void visit_covered_parts(Region page, const auto& visit) const;
+  uint64_t compute_part_sum(PoolOffset offset, std::span<const std::byte> bytes) const;
+  size_t get_storage_index(uint64_t page_index) const {
+    return page_index < initial_page_count_ ? page_index : page_index + changed_pages_.size();
+  }
+  std::span<uint64_t> get_page_sums() const {
+    return page_sums_.get_values().first(get_page_count());
+  }
   std::vector<uint64_t> compute_page_sums(const PageLoader* loader, bool trusts_paged_sums) const;
-  // Returns false if `stored_sums_` do not belong to the checksum `word`.
+  // Returns false if the stored sums do not belong to the checksum `word`.
   bool adopt_stored_sums(const Word& word, std::span<const uint64_t> computed_sums);
   bool is_header_page(uint64_t page_index) const {
     return page_index * page_size_ < header_copy_.size();
@@ -163,10 +179,11 @@ class ContentChecksum {
   const std::vector<Region> covered_regions_;
   const uint64_t page_size_;
   ChangeLog* const log_;
+  const uint64_t initial_page_count_;
   std::vector<uint64_t> private_storage_;
-  std::vector<uint64_t> page_sums_;
-  std::span<uint64_t> stored_sums_;    // The copy of `page_sums_` for the next process.
-  std::span<uint64_t> changed_pages_;  // Their count, and then their indexes.
+  ZeroedArray page_sums_;
+  std::span<uint64_t> storage_;        // Has the copy of `page_sums_` for the next process.
+  std::span<uint64_t> changed_pages_;  // In `storage_`: their count, and then their indexes.
   std::map<uint64_t, uint64_t> marks_;
   PageIndexes pages_by_mark_id_;
   uint64_t repaired_page_count_ = 0;

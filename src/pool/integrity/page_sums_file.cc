@@ -49,12 +49,13 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
                                                               bool is_expected) {
   const std::string path = TRY(get_side_file_path(replica, kSumsSuffix));
   FileDescriptor file = TRY(open_side_file(replica, path, O_CREAT));
-  const size_t count = kHeaderCount + ContentChecksum::compute_storage_size(replica.get_size());
-  const auto size = static_cast<off_t>(count * sizeof(uint64_t));
+  const auto size = static_cast<off_t>(compute_file_size(replica, replica.get_size()));
+  const size_t max_size = compute_file_size(replica, replica.get_memory().get_max_size());
+  const size_t count = max_size / sizeof(uint64_t);
   // A store to a hole would raise SIGBUS on a full file system.
   errno = ftruncate(file.get(), size) == 0 ? posix_fallocate(file.get(), 0, size) : errno;
   if (errno != 0) return make_system_error(fmt::format("{}: cannot allocate {} bytes", path, size));
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  void* address = mmap(nullptr, max_size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error(path);
   auto sums =
       std::make_unique<PageSumsFile>(replica, std::span(static_cast<uint64_t*>(address), count),
@@ -75,6 +76,20 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
   // header unchanged, so that the original can be moved back.
   if (is_same_file && sums->is_replica_restored_) start_time = kRestoredStartTime;
   return sums;
+}
+
+size_t PageSumsFile::compute_file_size(const MappedPool& replica, uint64_t replica_size) {
+  return kStorageOffset +
+         ContentChecksum::compute_storage_size(replica.get_memory(), replica_size) *
+             sizeof(uint64_t);
+}
+
+Result<void> PageSumsFile::extend_file(uint64_t replica_size) const {
+  const auto size = static_cast<off_t>(compute_file_size(replica_, replica_size));
+  errno = posix_fallocate(file_.get(), 0, size);
+  if (errno == 0) return {};
+  return make_system_error(
+      fmt::format("{}: cannot allocate {} bytes for its page sums", replica_.get_location(), size));
 }
 
 PageSumsFile::~PageSumsFile() { munmap(mapping_.data(), mapping_.size_bytes()); }

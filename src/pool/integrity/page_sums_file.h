@@ -37,6 +37,8 @@ class PageSumsFile {
   std::span<const std::byte> get_mapped_bytes() const { return std::as_bytes(mapping_); }
   // For the ContentChecksum.
   std::span<uint64_t> get_storage() const { return mapping_.subspan(kHeaderCount); }
+  // Precedes the replica's growth to `replica_size`.
+  Result<void> extend_file(uint64_t replica_size) const;
   // True if the replica's file may be older than the one that its latest server has left. Later
   // processes see that too, until one calls confirm_replica().
   bool is_replica_restored() const { return is_replica_restored_; }
@@ -54,6 +56,7 @@ class PageSumsFile {
   enum HeaderIndex : size_t { kStartTime, kFileId, kGeneration, kHeaderCount };
   static_assert(kStorageOffset == kHeaderCount * sizeof(uint64_t));
 
+  static size_t compute_file_size(const MappedPool& replica, uint64_t replica_size);
   std::string get_second_start_path() const { return start_path_ + "2"; }
   bool has_matching_header() const;
   // Also sets `confirmed_header_`.

@@ -12,6 +12,7 @@
 #include <thread>
 #include <tuple>
 
+#include "common/bits.h"
 #include "common/thread/parallel_tasks.h"
 #include "pool/mapped/memory_mapping.h"
 
@@ -24,9 +25,11 @@ constexpr unsigned kMaxThreadCount = 8;
 // A default tmpfs ignores MADV_HUGEPAGE but honours MADV_COLLAPSE, and every process that maps the
 // file later gets the huge pages too. See journal/core/huge-pages.md. Stops at the first refusal:
 // small pages cost only speed.
-void allocate_huge_pages(int descriptor, std::span<std::byte> bytes) {
+void allocate_huge_pages(int descriptor, std::span<std::byte> bytes, uint64_t start) {
+  const uint64_t first_index =
+      std::min(divide_up(start, kHugePageSize), bytes.size() / kHugePageSize);
   const auto collapse_page = [&](size_t index) -> Result<void> {
-    const uint64_t offset = index * kHugePageSize;
+    const uint64_t offset = (first_index + index) * kHugePageSize;
     // The kernel collapses only a range that has at least one page.
     if (fallocate(descriptor, 0, static_cast<off_t>(offset), 1) != 0 ||
         (madvise(&bytes[offset], kHugePageSize, MADV_COLLAPSE) != 0 && errno != EAGAIN)) {
@@ -34,7 +37,7 @@ void allocate_huge_pages(int descriptor, std::span<std::byte> bytes) {
     }
     return {};
   };
-  std::ignore = run_parallel_tasks(bytes.size() / kHugePageSize,
+  std::ignore = run_parallel_tasks(bytes.size() / kHugePageSize - first_index,
                                    std::min(std::thread::hardware_concurrency(), kMaxThreadCount),
                                    collapse_page);
 }
@@ -53,15 +56,17 @@ Result<struct statfs> check_free_space(int descriptor, uint64_t size, const std:
 
 }  // namespace
 
-Result<void> allocate_backing_store(int descriptor, uint64_t size) {
-  const std::string context = fmt::format("cannot allocate {} bytes", size);
-  const auto file_system = TRY(check_free_space(descriptor, size, context));
+Result<void> allocate_backing_store(int descriptor, uint64_t size, uint64_t old_size) {
+  const uint64_t added_size = size - old_size;
+  const std::string context = fmt::format("cannot allocate {} bytes", added_size);
+  const auto file_system = TRY(check_free_space(descriptor, added_size, context));
   if (ftruncate(descriptor, static_cast<off_t>(size)) != 0) return make_system_error(context);
   if (file_system.f_type == TMPFS_MAGIC && size >= kHugePageSize) {
     const MemoryMapping mapping = TRY(MemoryMapping::map_file(descriptor, size, kHugePageSize));
-    allocate_huge_pages(descriptor, mapping.get_bytes());
+    allocate_huge_pages(descriptor, mapping.get_bytes(), old_size);
   }
-  if (fallocate(descriptor, 0, 0, static_cast<off_t>(size)) != 0) return make_system_error(context);
+  if (fallocate(descriptor, 0, static_cast<off_t>(old_size), static_cast<off_t>(added_size)) != 0)
+    return make_system_error(context);
   return {};
 }
 

@@ -180,6 +180,36 @@ Result<void> MappedPool::sync_prefix(uint64_t size) const {
   return make_system_error(fmt::format("cannot write {} to its storage", location_));
 }
 
+Result<void> MappedPool::enable_growth(uint64_t initial_size, uint64_t size, uint64_t max_size) {
+  if (size != get_size() && ftruncate(file_.get(), static_cast<off_t>(size)) != 0)
+    return make_system_error(location_);
+  mapping_ = TRY(MemoryMapping::map_file(file_.get(), size, kHugePageSize, false, max_size));
+  grown_size_ = size;
+  memory_ = PoolMemory({mapping_.get_bytes().data(), max_size}, initial_size, grown_size_);
+  return {};
+}
+
+Result<void> MappedPool::extend_file(uint64_t size) {
+  const uint64_t old_size = get_size();
+  const FileDescriptor file = TRY(reopen_file());  // As in make_mapping_private().
+  const auto old_end = static_cast<off_t>(old_size);
+  const off_t end = lseek(file.get(), 0, SEEK_END);
+  // An extension would hide a truncation, and must not expose bytes that another program appended.
+  if (end < old_end) return make_error(ESTALE, "{}: the file was truncated", location_);
+  if (end > old_end && ftruncate(file.get(), old_end) != 0) return make_system_error(location_);
+  const Result<void> result = [&]() -> Result<void> {
+    TRY(allocate_backing_store(file.get(), size, old_size));
+    if (fdatasync(file.get()) != 0) return make_system_error("cannot synchronize its new size");
+    return mapping_.extend_mapping(file.get(), size, is_private_);
+  }();
+  if (!result) {
+    std::ignore = ftruncate(file.get(), old_end);
+    return add_error_context(location_, result.error());
+  }
+  grown_size_ = size;
+  return {};
+}
+
 Result<void> MappedPool::make_mapping_private(std::span<const Region> paged_regions) {
   is_private_ = true;
   // A mapping can outlive a killed process for a moment, and must not keep the lock of `file_`.

@@ -44,13 +44,23 @@ class MappedPool final : public Pool {
   // Fails with EINVAL for the file of a replica.
   Result<void> check_unreplicated() const;
   const PoolMemory& get_memory() const { return memory_; }
-  std::span<std::byte> get_mapped_bytes() const { return mapping_.get_bytes(); }
+  // Includes the addresses that are reserved for growth.
+  std::span<std::byte> get_mapped_bytes() const {
+    return memory_.get_bytes({{}, memory_.get_max_size()});
+  }
   const FileDescriptor& get_file() const { return file_; }
   Result<bool> is_device() const;
   // Returns a new open file description, whose locks end when it is closed.
   Result<FileDescriptor> reopen_file() const;
   // Writes the first `size` bytes of a pool file to its storage. Does nothing for a device.
   Result<void> sync_prefix(uint64_t size) const;
+
+  // Truncates the file to `size`, and maps it anew, so that extend_file() can reach `max_size`.
+  // This invalidates each earlier result of get_memory(). All three sizes are multiples of a page.
+  Result<void> enable_growth(uint64_t initial_size, uint64_t size, uint64_t max_size);
+  // Allocates and synchronizes the file up to `size`, and then raises the size of the memory. Other
+  // threads may use the memory meanwhile.
+  Result<void> extend_file(uint64_t size);
 
   // For a durable server: no store reaches the file from now on. See MemoryMapping::make_private().
   Result<void> make_mapping_private(std::span<const Region> paged_regions);
@@ -71,6 +81,7 @@ class MappedPool final : public Pool {
   std::string location_;
   FileDescriptor file_;
   MemoryMapping mapping_;
+  std::atomic<uint64_t> grown_size_ = 0;  // Of `memory_`, after enable_growth().
   PoolMemory memory_;
   bool is_private_ = false;
 };

@@ -53,34 +53,44 @@ Result<void> MemoryMapping::make_private(int descriptor, std::span<const Region>
   };
   uint64_t start = 0;
   for (const Region& region : paged_regions) {
+    if (to_integer(region.offset) >= bytes_.size()) break;
     TRY(map_range(start, to_integer(region.offset), false));
-    start = to_integer(region.offset + region.size);
+    start = std::min(to_integer(region.offset + region.size), bytes_.size());
     TRY(map_range(to_integer(region.offset), start, true));
   }
   return map_range(start, bytes_.size(), false);
 }
 
 Result<MemoryMapping> MemoryMapping::map_file(int descriptor, uint64_t size, uint64_t alignment,
-                                              bool is_copy_on_write) {
-  size_t reserved_size = size + alignment;
+                                              bool is_copy_on_write, uint64_t max_size) {
+  size_t reserved_size = std::max(size, max_size) + alignment;
   const std::string error_context = fmt::format("cannot map {} bytes", size);
   MemoryMapping mapping(TRY(MappedMemory::create(
       reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, error_context)));
   void* address = mapping.reservation_.get_address();
 
   std::align(alignment, size, address, reserved_size);
+  mapping.bytes_ = {static_cast<std::byte*>(address), 0};
+  TRY(mapping.extend_mapping(descriptor, size, is_copy_on_write));
+  return mapping;
+}
+
+Result<void> MemoryMapping::extend_mapping(int descriptor, uint64_t size, bool is_copy_on_write) {
+  const std::span<std::byte> added = std::span(bytes_.data(), size).subspan(bytes_.size());
+  const bool is_disk_file = TRY(is_on_disk(descriptor));
   const int flags = is_copy_on_write ? MAP_PRIVATE | MAP_NORESERVE : MAP_SHARED;
-  if (mmap(address, size, PROT_READ | PROT_WRITE, flags | MAP_FIXED, descriptor, 0) == MAP_FAILED) {
-    return make_system_error(error_context);
+  if (mmap(added.data(), added.size(), PROT_READ | PROT_WRITE, flags | MAP_FIXED, descriptor,
+           static_cast<off_t>(bytes_.size())) == MAP_FAILED) {
+    return make_system_error(fmt::format("cannot map {} bytes", size));
   }
-  mapping.bytes_ = {static_cast<std::byte*>(address), size};
+  bytes_ = {bytes_.data(), size};
   // A reader copies pool bytes while they may be reused, and validates them afterwards.
-  ignore_data_races(mapping.bytes_);
+  ignore_data_races(added);
   // Both are hints. On a disk, a fault would read and dirty a whole huge page. A core dump must not
   // contain every user's files.
-  madvise(address, size, TRY(is_on_disk(descriptor)) ? MADV_RANDOM : MADV_HUGEPAGE);
-  madvise(address, size, MADV_DONTDUMP);
-  return mapping;
+  madvise(added.data(), added.size(), is_disk_file ? MADV_RANDOM : MADV_HUGEPAGE);
+  madvise(added.data(), added.size(), MADV_DONTDUMP);
+  return {};
 }
 
 }  // namespace poolfs

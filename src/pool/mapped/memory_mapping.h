@@ -15,9 +15,13 @@ inline constexpr uint64_t kHugePageSize = uint64_t{2} << 20;
 // Owns a writable mapping that asks for huge pages, unless its file is on a disk.
 class MemoryMapping {
  public:
-  // Maps the first `size` bytes of `descriptor` at a multiple of `alignment`.
+  // Maps the first `size` bytes of `descriptor` at a multiple of `alignment`. Reserves the
+  // addresses for `max_size` bytes, if that is larger.
   static Result<MemoryMapping> map_file(int descriptor, uint64_t size, uint64_t alignment,
-                                        bool is_copy_on_write = false);
+                                        bool is_copy_on_write = false, uint64_t max_size = 0);
+
+  // Also maps the bytes of `descriptor` up to `size`, which is at most the reserved size.
+  Result<void> extend_mapping(int descriptor, uint64_t size, bool is_copy_on_write);
 
   // Replaces the mapping by a private one of `descriptor` at the same address. Only the
   // page-aligned and ascending `paged_regions` stay backed by the file. The rest is read into

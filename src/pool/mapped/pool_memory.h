@@ -4,6 +4,7 @@
 #include <emmintrin.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -40,9 +41,15 @@ class PoolMemory {
   // `bytes` must be 16-byte aligned. With `has_write_back`, every modified cache line reaches
   // memory before the next operation takes effect, so that it survives a power loss of this host.
   PoolMemory(std::span<std::byte> bytes, bool has_write_back)
-      : bytes_(bytes), has_write_back_(has_write_back) {}
+      : bytes_(bytes), initial_size_(bytes.size()), has_write_back_(has_write_back) {}
+  // A memory that can grow. Only the first `size` of `bytes` exist. `size` outlives every copy of
+  // this object, is at least `initial_size`, and only rises. The bytes that it adds are zero.
+  PoolMemory(std::span<std::byte> bytes, uint64_t initial_size, const std::atomic<uint64_t>& size)
+      : bytes_(bytes), initial_size_(initial_size), grown_size_(&size), has_write_back_(false) {}
 
-  uint64_t get_size() const { return bytes_.size(); }
+  uint64_t get_size() const { return grown_size_ != nullptr ? grown_size_->load() : initial_size_; }
+  uint64_t get_initial_size() const { return initial_size_; }
+  uint64_t get_max_size() const { return bytes_.size(); }
 
   // Has the contract of PoolConnection::execute. The only error is EFAULT. The `output` of a kLoad
   // needs no alignment.
@@ -83,10 +90,15 @@ class PoolMemory {
   friend class BatchExecutor;
 
   bool contains(PoolOffset offset, uint64_t size) const {
-    return size <= bytes_.size() && to_integer(offset) <= bytes_.size() - size;
+    const auto is_within = [&](uint64_t end) {
+      return size <= end && to_integer(offset) <= end - size;
+    };
+    return is_within(initial_size_) || is_within(get_size());
   }
 
   std::span<std::byte> bytes_;
+  uint64_t initial_size_;
+  const std::atomic<uint64_t>* grown_size_ = nullptr;
   bool has_write_back_;
 };
 

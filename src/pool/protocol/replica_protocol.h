@@ -42,7 +42,7 @@ enum class PartnerState : uint32_t {
 // Zero while a replica has no file.
 struct MemberIdentity {
   uint64_t pool_id = 0;
-  uint64_t file_size = 0;
+  uint64_t file_size = 0;  // Before any growth.
   uint32_t member_index = 0;
   uint16_t member_count = 0;
   uint16_t is_partitioned = 0;
@@ -96,8 +96,14 @@ struct ReplicaStatusFields {
   uint64_t is_leaving = 0;  // That table does not have this replica, or has it as a move's source.
   uint64_t is_durable = 0;  // See docs/operations/durability.md.
   // Of a complete file of kUnassigned: 1 more than the latest position of its batch history.
-  uint64_t history_end = 0;  // 0 is unknown.
+  uint64_t history_end = 0;     // 0 is unknown.
+  uint64_t allocated_size = 0;  // Of the file, which `poolfs grow` extends first.
+  uint64_t required_size = 0;   // The part of the file that hosts may use. See pool/size_word.h.
+  // Only in the reply to a GrowthRequest: the errno of an extension since the previous reply, or 0.
+  uint64_t growth_error_code = 0;
 
+  uint64_t get_allocated_size() const { return std::max(allocated_size, identity.file_size); }
+  uint64_t get_required_size() const { return std::max(required_size, identity.file_size); }
   bool is_serving() const { return role == ReplicaRole::kPrimary && is_claiming == 0; }
   // It neither serves nor receives a log.
   bool is_idle() const {
@@ -125,6 +131,12 @@ struct ReplicaStatus : ReplicaStatusFields {
 struct Promotion {
   uint64_t state_id = 0;
   uint64_t max_term = 0;  // Of all replicas that the operator has reached.
+};
+
+// Makes a replica extend its file in the background. A primary raises its size word if the targets
+// of its logs and its own file have the size. The answer is a status.
+struct GrowthRequest {
+  uint64_t file_size = 0;
 };
 
 inline constexpr uint64_t kScrubSegmentSize = uint64_t{4} << 20;

@@ -60,6 +60,7 @@ enum class FrameType : uint8_t {
   // From level 1 on: pool/protocol/machine_protocol.h.
   kMachineRequest,
   kMachineReply,
+  kGrowthRequest,  // From level 1 on: pool/protocol/replica_protocol.h.
 };
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.

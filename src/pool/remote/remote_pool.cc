@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <optional>
 
+#include "common/thread/atomic_maximum.h"
 #include "common/thread/interruptible_sleep.h"
 #include "pool/protocol/batch_codec.h"
 #include "pool/remote/batch_coalescer.h"
+#include "pool/size_word.h"
 
 namespace poolfs {
 namespace {
@@ -71,12 +73,17 @@ struct RemotePool::Transport {
 // R11: a batch is sent at most once. After any failure, nothing is sent before reconnect().
 class RemotePool::Connection final : public PoolConnection {
  public:
-  Connection(std::shared_ptr<Transport> transport, const ServerConnector& connector)
-      : transport_(std::move(transport)), connector_(connector) {}
+  Connection(std::shared_ptr<Transport> transport, const ServerConnector& connector, Growth& growth)
+      : transport_(std::move(transport)), connector_(connector), growth_(growth) {}
 
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
-    if (!TRY(needs_request(batch))) return batch.size();
+    Result<bool> is_needed = needs_request(batch);
+    if (!is_needed && is_needed.error().code == EFAULT && growth_.size_word_address) {
+      TRY(load_size_word(*growth_.size_word_address, stop_token));
+      is_needed = needs_request(batch);
+    }
+    if (!TRY(std::move(is_needed))) return batch.size();
     start_time_ = Clock::now();
     return accept_outcome(batch, transport_->coalescer.execute_batch(batch, epoch_, stop_token));
   }
@@ -124,11 +131,19 @@ class RemotePool::Connection final : public PoolConnection {
     return operation.kind == PoolOperation::Kind::kPrefetch;
   }
 
+  Result<void> load_size_word(PoolOffset address, const std::stop_token& stop_token) {
+    Word word;
+    PoolOperation load = PoolOperation::make_load(address, {&word, 1});
+    TRY(execute({&load, 1}, stop_token));
+    raise_maximum(growth_.size, decode_size_word(word).value_or(0));
+    return {};
+  }
+
   // An invalid batch fails here, where it breaks no socket and no other batch of a group.
   Result<bool> needs_request(std::span<const PoolOperation> batch) const {
     if (is_broken_) return make_error(ECONNRESET);
     if (std::ranges::all_of(batch, is_prefetch)) return false;
-    TRY(validate_batch(batch, connector_.get_pool_size()));
+    TRY(validate_batch(batch, std::max(connector_.get_pool_size(), growth_.size.load())));
     TRY(check_batch_limits(batch));
     return true;
   }
@@ -146,6 +161,7 @@ class RemotePool::Connection final : public PoolConnection {
 
   const std::shared_ptr<Transport> transport_;
   const ServerConnector& connector_;
+  Growth& growth_;
   RetryTimer retry_timer_ = connector_.make_retry_timer();
   Clock::time_point start_time_{};  // Of the latest request.
   bool is_broken_ = true;
@@ -185,7 +201,7 @@ std::unique_ptr<PoolConnection> RemotePool::create_connection(uint64_t incarnati
     transport = std::make_shared<Transport>(connector_, meter_, incarnation);
     transports_[incarnation] = transport;
   }
-  return std::make_unique<Connection>(std::move(transport), connector_);
+  return std::make_unique<Connection>(std::move(transport), connector_, growth_);
 }
 
 Result<void> RemotePool::revoke_incarnation(uint64_t incarnation) {

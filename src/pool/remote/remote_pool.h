@@ -30,6 +30,10 @@ class RemotePool final : public Pool {
   // first one. Otherwise each step of opening and joining a pool would need a handshake.
   Result<void> hold_socket();
 
+  // For a partition's member, before any connection: a batch beyond get_size() is then valid if the
+  // size word at `address` allows it.
+  void set_size_word(PoolOffset address) { growth_.size_word_address = address; }
+
   const std::string& get_location() const override { return connector_.get_url(); }
   uint64_t get_size() const override { return connector_.get_pool_size(); }
   bool is_remote() const override { return true; }
@@ -45,7 +49,13 @@ class RemotePool final : public Pool {
   class Connection;
   struct Transport;
 
+  struct Growth {
+    std::optional<PoolOffset> size_word_address;
+    std::atomic<uint64_t> size = 0;  // From that word.
+  };
+
   ServerConnector connector_;
+  Growth growth_;
   TrafficMeter meter_{/*shard_count=*/2};
   std::mutex mutex_;
   std::map<uint64_t, std::weak_ptr<Transport>> transports_;  // By incarnation.

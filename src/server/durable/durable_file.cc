@@ -4,6 +4,7 @@
 
 #include "common/bits.h"
 #include "pool/durable/log_file.h"
+#include "pool/integrity/content_checksum.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/mapped/backing_store.h"
 #include "pool/protocol/handshake.h"
@@ -27,6 +28,12 @@ std::vector<Region> align_regions(std::span<const Region> regions) {
     if (start < end) aligned_regions.push_back({PoolOffset{start}, end - start});
   }
   return aligned_regions;
+}
+
+// The other elements of `page_sums` are reserved for growth.
+size_t count_existing_sums(const MappedPool& pool, std::span<const uint64_t> page_sums) {
+  return std::min(page_sums.size(),
+                  ContentChecksum::compute_storage_size(pool.get_memory(), pool.get_size()));
 }
 
 }  // namespace
@@ -64,8 +71,8 @@ DurableFile::DurableFile(const MappedPool& pool, std::vector<Region> paged_regio
                          std::span<const uint64_t> page_sums, DurableFiles files, uint64_t capacity,
                          std::function<Result<void>()> check_log)
     : location_(pool.get_location()),
-      page_sums_(page_sums.begin(), page_sums.end()),
-      log_(std::move(files), pool.get_memory(), page_sums_,
+      page_sums_(count_existing_sums(pool, page_sums), page_sums.size()),
+      log_(std::move(files), pool.get_memory(), page_sums_.get_values(),
            {.capacity = capacity,
             .random_value = generate_random_id(),
             .request_flush = [this] { flush_signal_.send_signal(); },
@@ -78,7 +85,9 @@ DurableFile::DurableFile(const MappedPool& pool, std::vector<Region> paged_regio
                 },
             .check_log = std::move(check_log)}),
       loader_(pool.get_memory(), std::move(paged_regions),
-              [this](const Error& error) { log_.record_failure(error); }) {}
+              [this](const Error& error) { log_.record_failure(error); }) {
+  std::ranges::copy(page_sums.first(count_existing_sums(pool, page_sums)), get_page_sums().begin());
+}
 
 DurableFile::~DurableFile() {
   if (!flusher_.joinable()) return;

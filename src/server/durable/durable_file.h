@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/os/file_descriptor.h"
+#include "common/os/zeroed_array.h"
 #include "pool/mapped/mapped_pool.h"
 #include "server/durable/disk_gate.h"
 
@@ -29,7 +30,7 @@ class DurableFile {
 
   DiskContext get_context() { return {&log_, &loader_}; }
   // In place of the argument of start().
-  std::span<uint64_t> get_page_sums() { return page_sums_; }
+  std::span<uint64_t> get_page_sums() { return page_sums_.get_values(); }
 
  private:
   // Wakes one thread.
@@ -48,7 +49,7 @@ class DurableFile {
   void run_checkpointer(const std::stop_token& stop_token);
 
   const std::string location_;
-  std::vector<uint64_t> page_sums_;
+  ZeroedArray page_sums_;
   Signal flush_signal_;
   Signal checkpoint_signal_;
   RedoLog log_;

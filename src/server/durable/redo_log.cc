@@ -31,9 +31,9 @@ RedoLog::RedoLog(DurableFiles files, const PoolMemory& memory, std::span<uint64_
       log_id_(make_log_id(options_.random_value)),
       writes_(memory.get_size()) {}
 
-void RedoLog::save_page_sums() {
+void RedoLog::save_page_sums(size_t count) {
   const Result<void> result =
-      files_.write_content(kSumsAddress, std::as_bytes(page_sums_)).and_then([this] {
+      files_.write_content(kSumsAddress, std::as_bytes(page_sums_.first(count))).and_then([this] {
         return files_.sync_content();
       });
   if (!result) record_failure(result.error());

@@ -64,7 +64,7 @@ class RedoLog final : public ChangeLog {
   Result<void> close_log();
 
   Result<void> flush_changes() override;
-  void save_page_sums() override;
+  void save_page_sums(size_t count) override;
   Result<void> erase_page(PoolOffset offset) override;
   // Performs a bounded part of a checkpoint. Returns false if none is due or running.
   Result<bool> continue_checkpoint();

@@ -40,7 +40,10 @@ Result<ByteBuffer> Replica::receive_log(uint64_t& log_id, std::span<const std::b
 Result<uint64_t> Replica::accept_log(const Frame& record) {
   const auto begin = TRY(decode_message<LogBegin>(FrameType::kLogBegin, record));
   const bool is_handover = begin.copy_mode == CopyMode::kNone;
-  if (begin.target_state_id != state_id_ || begin.identity != file_.identity || begin.log_id == 0 ||
+  MemberIdentity identity = file_.identity;
+  identity.file_size = std::clamp(begin.identity.file_size, identity.file_size,
+                                  std::max(identity.file_size, file_.memory.get_size()));
+  if (begin.target_state_id != state_id_ || begin.identity != identity || begin.log_id == 0 ||
       !get_status().can_accept_log() || (is_handover && tickets_.is_claiming())) {
     return make_error(ECANCELED, "the log is obsolete");
   }
@@ -53,8 +56,7 @@ Result<uint64_t> Replica::accept_log(const Frame& record) {
     TRY(erase_unreadable_pages());
     set_role(ReplicaRole::kJoining, "it catches up with the primary");
   }
-  receiver_ =
-      std::make_unique<LogReceiver>(options_, file_, checksum_, environment_, begin.copy_mode);
+  receiver_ = std::make_unique<LogReceiver>(options_, file_, checksum_, environment_, begin);
   return begin.log_id;
 }
 

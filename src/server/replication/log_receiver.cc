@@ -27,13 +27,13 @@ std::vector<Region> list_record_regions(std::span<const std::byte> bytes, uint64
 
 LogReceiver::LogReceiver(const ReplicaOptions& options, const ReplicaFile& file,
                          ContentChecksum& checksum, ReplicaEnvironment& environment,
-                         CopyMode copy_mode)
+                         const LogBegin& begin)
     : memory_(file.memory),
-      chunks_(file, checksum, options.chunk_size, copy_mode),
+      chunks_(file, checksum, options.chunk_size, begin),
       checksum_(checksum),
       environment_(environment),
-      hash_count_(copy_mode != CopyMode::kNone ? 0 : chunks_.get_chunk_count()),
-      synchronized_bytes_(copy_mode != CopyMode::kNone ? 0 : memory_.get_size()) {}
+      hash_count_(begin.copy_mode != CopyMode::kNone ? 0 : chunks_.get_chunk_count()),
+      synchronized_bytes_(begin.copy_mode != CopyMode::kNone ? 0 : chunks_.get_size()) {}
 
 Result<void> LogReceiver::apply_record(const Frame& record) {
   FrameReader reader(record.body);

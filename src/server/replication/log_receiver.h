@@ -15,9 +15,9 @@ std::vector<Region> list_record_regions(std::span<const std::byte> bytes, uint64
 class LogReceiver {
  public:
   LogReceiver(const ReplicaOptions& options, const ReplicaFile& file, ContentChecksum& checksum,
-              ReplicaEnvironment& environment, CopyMode copy_mode);
+              ReplicaEnvironment& environment, const LogBegin& begin);
 
-  bool is_copy_complete() const { return synchronized_bytes_ == memory_.get_size(); }
+  bool is_copy_complete() const { return synchronized_bytes_ == chunks_.get_size(); }
   uint64_t get_synchronized_bytes() const { return synchronized_bytes_; }
   uint64_t get_copied_bytes() const { return copied_bytes_; }
   uint64_t get_first_unanswered_mark_id() const {

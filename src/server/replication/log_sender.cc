@@ -14,15 +14,16 @@ constexpr uint64_t kMaxPendingHashCount = 128;
 
 LogSender::LogSender(const ReplicaOptions& options, const ReplicaFile& file,
                      ContentChecksum& checksum, std::unique_ptr<LogStream> stream,
-                     const LogBegin& begin, uint64_t target_process_id)
+                     const LogBegin& begin, const ReplicaStatusFields& target)
     : options_(options),
       memory_(file.memory),
-      chunks_(file, checksum, options.chunk_size, begin.copy_mode),
+      chunks_(file, checksum, options.chunk_size, begin),
       checksum_(checksum),
       stream_(std::move(stream)),
       begin_(begin),
-      target_process_id_(target_process_id),
-      required_hash_count_(begin.copy_mode != CopyMode::kNone ? chunks_.get_chunk_count() : 0) {
+      target_process_id_(target.process_id),
+      required_hash_count_(begin.copy_mode != CopyMode::kNone ? chunks_.get_chunk_count() : 0),
+      target_size_(target.get_allocated_size()) {
   append_record(FrameType::kLogBegin, get_bytes(begin));
 }
 

@@ -29,11 +29,14 @@ struct LogPoint {
 class LogSender {
  public:
   LogSender(const ReplicaOptions& options, const ReplicaFile& file, ContentChecksum& checksum,
-            std::unique_ptr<LogStream> stream, const LogBegin& begin, uint64_t target_process_id);
+            std::unique_ptr<LogStream> stream, const LogBegin& begin,
+            const ReplicaStatusFields& target);
 
   uint64_t get_log_id() const { return begin_.log_id; }
   uint64_t get_target_replica_id() const { return begin_.target_replica_id; }
   uint64_t get_target_process_id() const { return target_process_id_; }
+  // A lower bound of the size of the target's memory.
+  uint64_t get_target_size() const { return target_size_; }
   const LogPoint& get_acknowledged_point() const { return acknowledged_.point; }
   const TicketId& get_acknowledged_ticket() const { return acknowledged_.ticket_id; }
   uint64_t get_backlog_size() const { return appended_.size - acknowledged_.size; }
@@ -69,7 +72,10 @@ class LogSender {
   Result<std::optional<uint64_t>> handle_page_reply(const Frame& frame);
   // The target's status shows that it receives this log. Unlike an acknowledgement, a status never
   // waits behind bulk data.
-  void record_status() { silent_tick_count_ = 0; }
+  void record_status(const ReplicaStatusFields& target) {
+    silent_tick_count_ = 0;
+    target_size_ = std::max(target_size_, target.get_allocated_size());
+  }
   // Returns false if the log has timed out.
   bool handle_tick();
 
@@ -102,6 +108,7 @@ class LogSender {
   const uint64_t target_process_id_;
   const uint64_t required_hash_count_;
 
+  uint64_t target_size_;
   Prefix appended_;
   Prefix acknowledged_;
   std::deque<Prefix> unacknowledged_;      // One for each record.

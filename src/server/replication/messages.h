@@ -48,7 +48,7 @@ struct LogBegin {
   uint64_t target_state_id = 0;  // A target whose role has changed since then refuses the log.
   uint64_t target_replica_id = 0;
   uint64_t primary_replica_id = 0;
-  MemberIdentity identity;
+  MemberIdentity identity;  // With the required size as `file_size`. A join copies those bytes.
   uint32_t term = 0;
   CopyMode copy_mode = CopyMode::kNone;
 };

@@ -72,7 +72,7 @@ Result<void> Replica::handle_page_reply(LogSender& log, const Frame& frame) {
 }
 
 Result<Region> Replica::get_scrub_segment(uint64_t segment_index) const {
-  const uint64_t file_size = file_.memory.get_size();
+  const uint64_t file_size = std::min(file_.memory.get_size(), load_required_size());
   if (segment_index >= divide_up(file_size, kScrubSegmentSize))
     return make_error(EPROTO, "the file has no segment {} to scrub", segment_index);
   const uint64_t offset = segment_index * kScrubSegmentSize;

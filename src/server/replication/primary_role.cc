@@ -44,7 +44,7 @@ void Replica::handle_status_as_primary(const std::string& address,
                                        const ReplicaStatusFields& peer) {
   const bool is_target = peer.role == ReplicaRole::kJoining || peer.role == ReplicaRole::kBackup;
   if (LogSender* log = find_log(peer.record.log_id); log != nullptr && is_target) {
-    log->record_status();
+    log->record_status(peer);
     if (log == run_->backup_log_.get()) consider_handover(peer);
     return;
   }
@@ -55,7 +55,8 @@ void Replica::handle_status_as_primary(const std::string& address,
     return close_sent_log(peer.record.log_id, "has withdrawn");
   }
   if (partner_monitor_.is_excluded(peer.process_id)) return;
-  if (peer.highest_level < load_active_level()) return;  // That server exits.
+  if (peer.highest_level < load_active_level()) return;          // That server exits.
+  if (peer.get_allocated_size() < load_required_size()) return;  // That server extends its file.
   const bool can_join =
       is_sole() ? peer.can_accept_log() : run_->backup_log_ != nullptr && is_replacement(peer);
   // After a forced promotion of this replica, or if the peer's file was accepted and used alone.
@@ -90,15 +91,17 @@ std::unique_ptr<LogSender> Replica::open_log(const std::string& address,
   const bool has_own_id = target_id != 0 && target_id != record_.replica_id;
   const CopyMode copy_mode =
       file_.log != nullptr && target.is_durable != 0 ? CopyMode::kByPageSums : CopyMode::kByContent;
+  MemberIdentity identity = file_.identity;
+  identity.file_size = load_required_size();
   const LogBegin begin{.log_id = log_id,
                        .target_state_id = target.state_id,
                        .target_replica_id = has_own_id ? target_id : environment_.generate_id(),
                        .primary_replica_id = record_.replica_id,
-                       .identity = file_.identity,
+                       .identity = identity,
                        .term = record_.term,
                        .copy_mode = needs_copy ? copy_mode : CopyMode::kNone};
-  return std::make_unique<LogSender>(
-      options_, file_, checksum_, environment_.open_log(address, log_id), begin, target.process_id);
+  return std::make_unique<LogSender>(options_, file_, checksum_,
+                                     environment_.open_log(address, log_id), begin, target);
 }
 
 bool Replica::continue_join() {

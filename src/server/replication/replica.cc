@@ -83,12 +83,14 @@ ReplicaStatus Replica::get_status() const {
         std::ranges::count(environment_.list_arbiters(), ticket.arbiter_address) != 0;
   }
   status.is_durable = file_.log != nullptr;
+  status.allocated_size = file_.memory.get_size();
+  status.required_size = load_required_size();
   if (role_ == ReplicaRole::kUnassigned && record_.is_complete() && record_.term != 0)
     status.history_end = load_latest_position(file_.memory) + 1;
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
-  if (status.is_serving()) status.synchronized_bytes = file_.identity.file_size;
+  if (status.is_serving()) status.synchronized_bytes = status.required_size;
   if (receiver_) {
     status.synchronized_bytes = receiver_->get_synchronized_bytes();
     status.copied_bytes = receiver_->get_copied_bytes();
@@ -259,6 +261,7 @@ Result<ByteBuffer> Replica::answer_backup_query(const Frame& request) const {
 }
 
 Result<ByteBuffer> Replica::handle_request(const Frame& request) {
+  if (request.type == FrameType::kGrowthRequest) return handle_growth_request(request);
   if (request.type != FrameType::kPromotion) return handle_status_request(request);
   handle_promotion(TRY(decode_message<Promotion>(request.type, request)));
   return encode_status(get_status());
@@ -357,6 +360,9 @@ bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
     return peer.record.state == FileState::kAbsent ||
            (peer.role == ReplicaRole::kUnassigned && record_.supersedes_partner(peer.record));
   }
+  // The partner extends its file first, since a resumption awaits its join.
+  if (is_unassigned && peer.can_accept_log() && peer.get_allocated_size() < load_required_size())
+    return false;
   if (is_unassigned && get_status().is_history_uncertain(peer)) return false;
   if (record_.state == FileState::kSole) {
     // If this file were an old copy, its partner would have a later term.

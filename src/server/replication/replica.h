@@ -54,6 +54,12 @@ class Replica {
   // history is damaged.
   Result<void> ensure_run_stored();
 
+  // The size to which the caller is to extend the memory, which needs no further call, or 0.
+  uint64_t get_due_size() const;
+  void record_growth_failure(int error_code);
+  // The size of the part of the memory that hosts may use. Thread-safe.
+  uint64_t load_required_size() const;
+
   // These four are thread-safe. Of the pages that a primary must verify for `operations`, or of
   // those of `region`, the first two return the ones that they have not found intact.
   PageIndexes find_suspect_pages(std::span<const PoolOperation> operations) const;
@@ -143,6 +149,10 @@ class Replica {
   void mark_unreadable_pages();
   void report_page_events();
 
+  // file_growth.cc.
+  Result<ByteBuffer> handle_growth_request(const Frame& frame);
+  Result<void> raise_size_word(uint64_t size);
+
   // backup_role.cc.
   bool is_receiving(uint64_t log_id) const { return receiver_ && log_id == record_.log_id; }
   void handle_status_as_target(const ReplicaStatusFields& peer);
@@ -175,6 +185,8 @@ class Replica {
   bool is_retired_ = false;
   ReplicaAssignment assignment_{options_.peer_address, options_.prefers_primary_role};
   bool is_restored_ = file_.is_restored;
+  uint64_t requested_size_ = 0;
+  int growth_error_code_ = 0;
   uint64_t reported_mark_count_ = 0;
   uint64_t reported_final_mark_count_ = 0;
   uint64_t reported_repair_count_ = 0;

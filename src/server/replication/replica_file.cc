@@ -8,13 +8,11 @@
 
 namespace poolfs {
 
-uint64_t ChunkedFile::get_chunk_count() const {
-  return divide_up(file_.memory.get_size(), chunk_size_);
-}
+uint64_t ChunkedFile::get_chunk_count() const { return divide_up(size_, chunk_size_); }
 
 Region ChunkedFile::get_region(uint64_t chunk_index) const {
   const uint64_t start = chunk_index * chunk_size_;
-  return {PoolOffset{start}, std::min(chunk_size_, file_.memory.get_size() - start)};
+  return {PoolOffset{start}, std::min(chunk_size_, size_ - start)};
 }
 
 bool ReplicaFile::is_verified_by_hosts(Region region) const {

@@ -20,7 +20,8 @@ struct ReplicaFile {
   // The word of the ContentChecksum, which is local too. It covers the shared bytes of the region.
   PoolOffset checksum_address{};
   Region checksummed_region{};
-  Region superblock_region{};  // It has a checksum of its own, which was valid at the start.
+  PoolOffset size_word_address{};  // If `memory` can grow.
+  Region superblock_region{};      // It has a checksum of its own, which was valid at the start.
   // Hosts have checksums of their own for these bytes, which are disjoint and not adjacent.
   std::vector<Region> host_verified_regions{};
   // From the sums file, if there is one.
@@ -41,9 +42,14 @@ class ChunkedFile {
  public:
   // With CopyMode::kByPageSums, the hash of a paged chunk is that of its expected sums.
   ChunkedFile(const ReplicaFile& file, const ContentChecksum& checksum, uint64_t chunk_size,
-              CopyMode mode)
-      : file_(file), checksum_(checksum), chunk_size_(chunk_size), mode_(mode) {}
+              const LogBegin& begin)
+      : file_(file),
+        checksum_(checksum),
+        size_(begin.identity.file_size),
+        chunk_size_(chunk_size),
+        mode_(begin.copy_mode) {}
 
+  uint64_t get_size() const { return size_; }
   uint64_t get_chunk_count() const;
   // The last chunk may be shorter.
   Region get_region(uint64_t chunk_index) const;
@@ -61,6 +67,7 @@ class ChunkedFile {
  private:
   const ReplicaFile& file_;
   const ContentChecksum& checksum_;
+  const uint64_t size_;
   const uint64_t chunk_size_;
   const CopyMode mode_;
 };

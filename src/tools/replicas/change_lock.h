@@ -1,5 +1,6 @@
-// Serializes `poolfs machine add` and `remove`, whose checks assume that no other command moves
-// replicas. Each machine grants a lease, so that a killed command blocks no other for long.
+// Serializes `poolfs machine add`, `remove` and `grow`, whose checks assume that no other command
+// moves or extends replicas. Each machine grants a lease, so that a killed command blocks no other
+// for long.
 #pragma once
 
 #include <functional>
@@ -9,6 +10,9 @@
 #include "pool/protocol/handshake.h"
 
 namespace poolfs {
+
+inline constexpr const char* kChangeLockProgress =
+    "waiting for another `poolfs machine` or `grow` command";
 
 class ChangeLock {
  public:

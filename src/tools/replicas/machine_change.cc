@@ -145,22 +145,14 @@ Result<std::map<std::string, uint64_t>> count_planned_moves(MachineTable table,
 
 // Returns the space that the files of one replica take.
 Result<uint64_t> check_partitions(const MachineTable& table, const TokenKey& key) {
-  const std::vector<MemberReport> members = fetch_member_reports({table.list_members()}, key);
-  for (size_t index = 0; index < members.size(); ++index) {
-    if (members[index].find_primary() != nullptr) continue;
-    return make_error(EHOSTDOWN, "partition {} has no primary; `poolfs status` shows each server",
-                      index);
+  uint64_t size = 0;
+  for (const MemberReport& member :
+       TRY(fetch_serving_members(table, key, kMachineTableLevel, "a change of its machines"))) {
+    const ReplicaStatus& primary = *member.find_primary();
+    size =
+        std::max(size, compute_replica_space(primary.get_required_size(), primary.is_durable != 0));
   }
-  const ReplicaStatus& primary = *members.front().find_primary();
-  if (primary.active_level < kMachineTableLevel) {
-    return make_error(EPROTONOSUPPORT,
-                      "the pool's active level is {}, and a change of its machines needs level {}; "
-                      "run `poolfs upgrade --activate`",
-                      primary.active_level, kMachineTableLevel);
-  }
-  const uint64_t size = primary.identity.file_size;
-  return size + size / kSpareSizeDivisor +
-         (primary.is_durable != 0 ? compute_log_capacity(size) : 0);
+  return size;
 }
 
 Result<void> check_machine_count(const MachineTable& table, const MachineChange& change) {
@@ -191,11 +183,7 @@ Result<void> check_change(const MachineTable& table, const TokenKey& key,
   std::map<uint64_t, std::string> machines_by_process;
   for (size_t index = 0; index < machines.size(); ++index) {
     const std::string& machine = machines[index];
-    if (!replies[index]) {
-      return make_error(replies[index].error().code,
-                        "{}: {}; start its server, or remove it with `poolfs machine remove`",
-                        machine, describe_error(replies[index].error()));
-    }
+    if (!replies[index]) return make_silent_machine_error(machine, replies[index].error());
     const MachineMessage& reply = *replies[index];
     if (reply.pool_id != 0 && reply.pool_id != table.pool_id) {
       return make_error(EXDEV, "{}: has another pool, with ID {:016x} instead of {:016x}", machine,
@@ -289,7 +277,7 @@ class MachineChanger {
         is_current(member, find_replica(1)) &&
         (!source_status || source_status->role == ReplicaRole::kUnreplicated)) {
       finish_move(assignment);
-      observer_.report_move("moved a replica of " + description);
+      observer_.report_step("moved a replica of " + description);
       return {};
     }
     std::string state;
@@ -307,7 +295,7 @@ class MachineChanger {
         state = fmt::format(": waiting for {}: {}", address, describe_error(status.error()));
       } else if (status->role == ReplicaRole::kJoining) {
         state = fmt::format(": {} of {}", format_size(status->synchronized_bytes),
-                            format_size(status->identity.file_size));
+                            format_size(status->get_required_size()));
       }
     }
     wait_for_next_poll("moving a replica of " + description + state);
@@ -321,6 +309,34 @@ class MachineChanger {
 };
 
 }  // namespace
+
+Result<std::vector<MemberReport>> fetch_serving_members(const MachineTable& table,
+                                                        const TokenKey& key, uint32_t level,
+                                                        std::string_view purpose) {
+  std::vector<MemberReport> members = fetch_member_reports({table.list_members()}, key);
+  for (size_t index = 0; index < members.size(); ++index) {
+    if (members[index].find_primary() != nullptr) continue;
+    return make_error(EHOSTDOWN, "partition {} has no primary; `poolfs status` shows each server",
+                      index);
+  }
+  const uint64_t active_level = members.front().find_primary()->active_level;
+  if (active_level >= level) return members;
+  return make_error(
+      EPROTONOSUPPORT,
+      "the pool's active level is {}, and {} needs level {}; run `poolfs upgrade --activate`",
+      active_level, purpose, level);
+}
+
+uint64_t compute_replica_space(uint64_t file_size, bool is_durable) {
+  return file_size + file_size / kSpareSizeDivisor +
+         (is_durable ? compute_log_capacity(file_size) : 0);
+}
+
+tl::unexpected<Error> make_silent_machine_error(const std::string& machine, const Error& cause) {
+  return make_error(cause.code,
+                    "{}: {}; start its server, or remove it with `poolfs machine remove`", machine,
+                    describe_error(cause));
+}
 
 Result<MachineTable> load_machine_table(const PoolUrl& url, const TokenKey& key) {
   if (!url.is_ring()) {
@@ -336,9 +352,8 @@ Result<MachineTable> load_machine_table(const PoolUrl& url, const TokenKey& key)
 
 Result<MachineTable> change_machines(const PoolUrl& url, const TokenKey& key, MachineChange change,
                                      const ChangeObserver& observer) {
-  const ChangeLock lock(TRY(load_machine_table(url, key)).list_machines(), key, [&] {
-    observer.show_progress("waiting for another `poolfs machine` command");
-  });
+  const ChangeLock lock(TRY(load_machine_table(url, key)).list_machines(), key,
+                        [&] { observer.show_progress(kChangeLockProgress); });
   MachineTable table = TRY(load_machine_table(url, key));
   for (std::string& machine : change.added_machines)
     machine = TRY(resolve_added_machine(machine, key));

@@ -26,7 +26,7 @@ class ReplicaScrub {
       : address_(replica.address), client_(replica.address, key, kReportOptions.timeout) {
     const auto& status = replica.status;
     if (status && (status->role == ReplicaRole::kPrimary || status->role == ReplicaRole::kBackup))
-      segments_.resize(divide_up(status->identity.file_size, kScrubSegmentSize));
+      segments_.resize(divide_up(status->get_required_size(), kScrubSegmentSize));
     std::iota(segments_.begin(), segments_.end(), 0);
   }
 

@@ -142,6 +142,8 @@ Result<void> ReplicaService::maintain_replica() {
   const std::vector<Peer> peers = replica.list_responsive_peers();
   report_wait(status, peers);
   consider_exclusion(status);
+  if (const Result<void> result = server_->extend_file(); !result)
+    return make_error(EAGAIN, "{}", describe_error(result.error()));
   if (status.role != ReplicaRole::kUnassigned) return {};
   report_spare(status, peers);
   for (const Peer& peer : peers) {

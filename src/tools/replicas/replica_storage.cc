@@ -5,6 +5,7 @@
 
 #include "admin/mkfs/new_pool_file.h"
 #include "admin/pool_member.h"
+#include "format/growth.h"
 #include "format/level_word.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/mapped/backing_store.h"
@@ -26,6 +27,36 @@ Region make_region(PoolOffset start, PoolOffset end) {
   return {start, to_integer(end) - to_integer(start)};
 }
 
+// The bytes that a growth can add to the file of a partition.
+Region get_growth_region(const Layout& layout) {
+  const GrowthLayout growth(layout);
+  return make_region(PoolOffset{growth.compute_file_size(0)},
+                     PoolOffset{growth.compute_file_size(growth.get_max_added_count())});
+}
+
+// Maps the file with the size in its size word, and so discards the extension of an unfinished
+// growth. A file with any other appended bytes stays as it is, and cannot grow.
+Result<void> enable_growth(MappedPool& pool, const Layout& layout, ReplicaFile& file) {
+  const GrowthLayout growth(layout);
+  const uint64_t initial_size = growth.compute_file_size(0);
+  file.size_word_address = growth.get_member_size_word();
+  FileDescriptor server_lock;  // A running server may be extending the file.
+  if (pool.get_size() != initial_size) server_lock = TRY(pool.acquire_server_lock());
+  uint64_t size = decode_size_word(TRY(pool.get_memory().load_word(file.size_word_address)))
+                      .value_or(pool.get_size());
+  if (growth.compute_added_count(size) == 0) {
+    if (pool.get_size() != initial_size && growth.compute_added_count(pool.get_size()) == 0)
+      return {};
+    size = initial_size;
+  }
+  file.identity.file_size = initial_size;
+  if (size > pool.get_size()) {
+    return make_corruption_error("{}: the pool is truncated: it has {} of its {} bytes",
+                                 pool.get_location(), pool.get_size(), size);
+  }
+  return pool.enable_growth(initial_size, size, initial_size + get_growth_region(layout).size);
+}
+
 // The records, the block checksums and the data blocks. See format/checksums.h.
 Result<std::vector<Region>> list_host_verified_regions(const Superblock& superblock) {
   const Layout layout = TRY(superblock.compute_layout());
@@ -35,7 +66,8 @@ Result<std::vector<Region>> list_host_verified_regions(const Superblock& superbl
     return std::vector{make_region(locate(layout.get_unit(Heap::kRecord, 0)),
                                    locate(layout.get_metadata().offset)),
                        make_region(locate(layout.get_block_checksum(0)),
-                                   PoolOffset{layout.get_partition_map().member_size})};
+                                   PoolOffset{layout.get_partition_map().member_size}),
+                       get_growth_region(layout)};
   }
   return std::vector{
       make_region(layout.get_unit(Heap::kRecord, 0), layout.get_metadata().offset),
@@ -88,7 +120,10 @@ Result<void> check_overwritable(const MappedPool& pool, const Superblock& superb
   if (old_superblock.geometry.hash_seed == superblock.geometry.hash_seed) return {};
   if (has_valid_checksum(old_superblock) && old_superblock.label.geometry.is_striped())
     return make_striped_pool_error(pool.get_location());
-  if (pool.get_size() != file_size) {
+  const bool has_grown_size =
+      superblock.is_partitioned() &&
+      GrowthLayout(TRY(superblock.compute_layout())).compute_added_count(pool.get_size()) != 0;
+  if (pool.get_size() != file_size && !has_grown_size) {
     return make_error(EEXIST,
                       "{}: has a size of {} bytes, but the member has {}; remove the file, or give "
                       "another path",
@@ -119,9 +154,11 @@ Result<std::optional<std::vector<Region>>> list_paged_regions(MappedPool& pool) 
   const PoolOffset data_end = layout->is_partitioned()
                                   ? PoolOffset{layout->get_partition_map().member_size}
                                   : data.offset + data.size;
-  return std::vector{
+  std::vector regions{
       make_region(PoolOffset{kSuperblockSize}, locate(layout->get_unit(Heap::kRecord, 0))),
       make_region(locate(data.offset), data_end)};
+  if (layout->is_partitioned()) regions.push_back(get_growth_region(*layout));
+  return regions;
 }
 
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
@@ -147,6 +184,12 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   });
   if (check && record.state > FileState::kSole) {
     check = make_corruption_error("{}: the replica record is corrupt", path.string());
+  }
+  if (check && superblock.is_partitioned()) {
+    check = enable_growth(*pool, TRY(superblock.compute_layout()), replica.file);
+    if (!check && !is_corruption(check)) return tl::unexpected(check.error());
+  } else if (has_checksum && superblock.is_partitioned()) {
+    replica.file.identity.file_size = superblock.get_file_size();  // A new file replaces this one.
   }
   if (!check) {
     const std::string& message = check.error().message;
@@ -174,6 +217,9 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   replica.file.superblock_region = {PoolOffset{}, sizeof(Superblock)};
   constexpr PoolOffset kStart = get_high_water_mark_address(0);
   replica.file.checksummed_region = {kStart, to_integer(trailer_offset) - to_integer(kStart)};
+  if (const PoolMemory& memory = pool->get_memory();
+      memory.get_max_size() != memory.get_initial_size())
+    replica.file.checksummed_region = make_region(kStart, PoolOffset{memory.get_max_size()});
   replica.file.local_regions = {
       {kProcessSlotsOffset, kProcessSlotCount * sizeof(uint32_t)},
       {replica.file.checksum_address, sizeof(Word)},

@@ -42,7 +42,7 @@ ValidatedReadBatch::Source ValidatedReadBatch::add_dependent_words(Source source
 PoolOffset ValidatedReadBatch::restrict_to_units(Dependency& dependency, Heap heap,
                                                  PartitionIndex partition) const {
   dependency.first_index = layout_.get_first_unit(heap, partition);
-  dependency.index_count = layout_.get_partition_capacity(heap);
+  dependency.index_count = layout_.get_partition_unit_count(heap);
   return layout_.get_unit(heap, dependency.first_index);
 }
 

@@ -2,18 +2,22 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "tools/replicas/replication_report.h"
 
 namespace poolfs::replication_simulation {
 namespace {
 
 constexpr Duration kRedundancyTimeout = 10s;
+constexpr Duration kGrowthPollPeriod = 50ms;
 
 auto get_protocol_state(const ReplicaStatus& status) {
   return std::tuple(status.state_id, status.record.state, status.record.log_id,
                     status.record.partner_id, status.handover_reason, status.is_claiming,
                     status.has_valid_ticket, status.backup_log_id, status.join_log_id,
-                    status.synchronized_bytes == status.identity.file_size);
+                    status.synchronized_bytes == status.get_required_size(), status.allocated_size,
+                    status.required_size);
 }
 
 }  // namespace
@@ -41,6 +45,7 @@ Cluster::~Cluster() {
 ServerMachine& Cluster::add_machine(const std::string& address, const std::string& peer_address) {
   MachineOptions options{options_.replica, arbiter_addresses_, options_.layout.get_file_size(),
                          options_.is_durable};
+  if (options_.layout.added_count != 0) options.max_file_size = options_.layout.get_grown_size();
   options.replica.own_address = address;
   options.replica.peer_address = peer_address;
   options.replica.prefers_primary_role = options_.has_preferred_primary && address != "server1";
@@ -52,6 +57,42 @@ ServerMachine& Cluster::add_replica(const std::string& peer_address) {
   ServerMachine& machine = add_machine(fmt::format("server{}", index), peer_address);
   machine.start_process();
   return machine;
+}
+
+void Cluster::request_growth() {
+  if (workload_.usable_count == options_.layout.register_count) return;
+  for (auto& [address, machine] : machines_) {
+    if (!machine.has_replica()) continue;
+    machine.receive_request(
+        operator_node_, request_owner_,
+        make_frame(FrameType::kGrowthRequest, GrowthRequest{options_.layout.get_grown_size()}),
+        [](const Result<Frame>&) {});
+  }
+  schedule_growth(kGrowthPollPeriod);
+}
+
+void Cluster::schedule_growth(Duration delay) {
+  network_.start_timer(operator_node_, request_owner_, delay, [this] { request_growth(); });
+}
+
+// True if the size word is raised in the latest primary, and in each replica that has its ticket.
+bool Cluster::is_growth_confirmed() const {
+  const auto statuses = std::views::values(statuses_);
+  const auto has_grown = [this](const ReplicaStatus& status) {
+    return status.required_size == options_.layout.get_grown_size();
+  };
+  return std::ranges::any_of(statuses, [&](const ReplicaStatus& primary) {
+    const auto may_discard_growth = [&](const ReplicaStatus& other) {
+      const bool is_target = other.record.log_id == primary.backup_log_id ||
+                             other.record.log_id == primary.join_log_id;
+      const bool has_ticket =
+          other.role == ReplicaRole::kBackup || other.role == ReplicaRole::kCandidate;
+      return !has_grown(other) &&
+             (other.record.term > primary.record.term || (is_target && has_ticket));
+    };
+    return primary.is_serving() && has_grown(primary) &&
+           std::ranges::none_of(statuses, may_discard_growth);
+  });
 }
 
 void Cluster::inspect_replicas() {
@@ -80,6 +121,8 @@ void Cluster::inspect_replicas() {
   }
   if (!has_changed) return;
   transition_steps_.push_back(step_count_);
+  if (options_.layout.added_count != 0 && is_growth_confirmed())
+    workload_.usable_count = options_.layout.register_count;
   const auto is_sole = [](const auto& entry) {
     const ReplicaStatus& status = entry.second;
     return status.role == ReplicaRole::kPrimary && status.record.state == FileState::kSole;

@@ -36,6 +36,10 @@ class Cluster {
   // Starts a machine without a file.
   ServerMachine& add_replica(const std::string& peer_address);
 
+  // Like `poolfs grow`, requests the growth from `delay` on, until it is confirmed. Hosts then use
+  // all registers.
+  void schedule_growth(Duration delay);
+
   // A step is one event that a server process handles.
   uint64_t get_step_count() const { return step_count_; }
   // The steps that have changed a replica's role, record, claim, ticket or logs.
@@ -58,6 +62,8 @@ class Cluster {
  private:
   ServerMachine& add_machine(const std::string& address, const std::string& peer_address);
   void inspect_replicas();
+  void request_growth();
+  bool is_growth_confirmed() const;
 
   const ClusterOptions options_;
   const Node operator_node_{"operator"};
@@ -67,6 +73,7 @@ class Cluster {
   Workload workload_{options_.layout};
   std::list<Host> hosts_;
 
+  const std::shared_ptr<void> request_owner_ = std::make_shared<int>();
   uint64_t step_count_ = 0;
   std::map<const ServerMachine*, uint64_t> inspected_step_counts_;
   std::map<std::string, ReplicaStatus> statuses_;  // Of the running replicas.

@@ -79,7 +79,9 @@ Result<void> Host::begin_call(bool may_revoke) {
 Result<void> Host::send_batch() {
   Random& random = network_.get_random();
   const size_t register_index =
-      options_.is_read_only ? 0 : random.generate_below(workload_.layout.register_count);
+      options_.is_read_only ? 0 : random.generate_below(workload_.usable_count);
+  if (register_index >= workload_.layout.register_count - workload_.layout.added_count)
+    network_.count_event(kAddedRegisterEvent);
   std::optional<Word> expected;
   if (!options_.is_read_only && random.is_one_in(2)) {
     expected = random.is_one_in(8) ? Word{} : workload_.checker.get_latest_head(register_index);

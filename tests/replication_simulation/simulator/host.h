@@ -8,10 +8,13 @@
 
 namespace poolfs::replication_simulation {
 
+inline constexpr const char* kAddedRegisterEvent = "call uses an added register";
+
 // What all hosts share.
 struct Workload {
   RegisterLayout layout;
   HistoryChecker checker{layout.register_count};
+  size_t usable_count = layout.register_count - layout.added_count;  // Of the registers.
   std::vector<uint64_t> epochs{};  // By host index: that of its latest ServerHello.
 };
 

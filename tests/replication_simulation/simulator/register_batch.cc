@@ -6,13 +6,27 @@ namespace poolfs::replication_simulation {
 namespace {
 
 constexpr uint64_t kHeaderSize = 4096;
+constexpr uint64_t kPageSize = 512;  // The chunk size of ClusterOptions.
 enum WordIndex : size_t { kHead, kHeadCopy, kRaisedVersion, kPayload };
 
 }  // namespace
 
 PoolOffset RegisterLayout::get_offset(size_t register_index) const {
-  return PoolOffset{kHeaderSize + register_index * (kPayload * sizeof(Word) + payload_size)};
+  const size_t initial_count = register_count - added_count;
+  const uint64_t register_size = kPayload * sizeof(Word) + payload_size;
+  return PoolOffset{added_count == 0 || register_index < initial_count
+                        ? kHeaderSize + register_index * register_size
+                        : get_file_size() + (register_index - initial_count) * register_size};
 }
+
+uint64_t RegisterLayout::get_file_size() const {
+  const uint64_t size = kHeaderSize +
+                        (register_count - added_count) * (kPayload * sizeof(Word) + payload_size) +
+                        sizeof(Word);
+  return added_count == 0 ? size : round_up(size + sizeof(Word), kPageSize);
+}
+
+uint64_t RegisterLayout::get_grown_size() const { return to_integer(get_offset(register_count)); }
 
 RegisterBatch::RegisterBatch(const RegisterLayout& layout, size_t register_index,
                              const Word& expected, const Word& desired)

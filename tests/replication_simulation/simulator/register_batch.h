@@ -11,9 +11,13 @@ namespace poolfs::replication_simulation {
 struct RegisterLayout {
   size_t register_count = 3;
   size_t payload_size = 256;  // A multiple of 32. From kMinBulkSize, it is written as bulk data.
+  // The last registers, which only a growth adds. They follow the size word and the trailer.
+  size_t added_count = 0;
 
   PoolOffset get_offset(size_t register_index) const;
-  uint64_t get_file_size() const { return to_integer(get_offset(register_count)) + sizeof(Word); }
+  // Before and after the growth.
+  uint64_t get_file_size() const;
+  uint64_t get_grown_size() const;
 };
 
 class RegisterBatch {

@@ -1,6 +1,7 @@
 #include "replication_simulation/simulator/server_machine.h"
 
 #include "pool/partitioned/member_connection.h"
+#include "pool/size_word.h"
 #include "replication_simulation/simulator/durable_storage.h"
 #include "replication_simulation/simulator/simulated_driver.h"
 #include "server/session/host_session.h"
@@ -10,6 +11,7 @@ namespace {
 
 // Longer than the hosts' poll period, as for a pool of a real size.
 constexpr Duration kFirstAllocationTime = 400ms;
+constexpr Duration kMaxExtensionTime = 200ms;
 constexpr Duration kRemovalDelay = 500ms;  // As in RingMachine.
 constexpr size_t kDirtyFlagIndex = to_integer(kDirtyFlagOffset) / sizeof(Word);
 constexpr PoolOffset kChecksumAddress = get_high_water_mark_address(0);
@@ -71,7 +73,38 @@ void ServerMachine::start_process() {
       std::shared_ptr<ServerProcess>(new ServerProcess{{}, {}, Arbiter(network_.generate_id())}));
 }
 
+PoolMemory ServerMachine::get_memory() {
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(file_));
+  return can_grow() ? PoolMemory(bytes, options_.file_size, allocated_size_)
+                    : PoolMemory(bytes, false);
+}
+
+uint64_t ServerMachine::load_size_word() const {
+  return std::max(decode_size_word(file_[get_trailer_index() - 1]).value_or(0), options_.file_size);
+}
+
+// Like MemoryServer::extend_file(). Each extension takes a random time.
+void ServerMachine::extend_file() {
+  if (load_size_word() > allocated_size_)
+    network_.record_check(make_error(EIO, "the size word of {} exceeds its file", node_.name));
+  std::ignore = process_->get_driver().extend_file([this](uint64_t size) {
+    remaining_extension_time_ -= kTickPeriod;
+    if (remaining_extension_time_ <= 0s) allocated_size_ = size;
+    return Result<void>();
+  });
+}
+
 void ServerMachine::start_server(std::shared_ptr<ServerProcess> shared_state) {
+  const uint64_t page_size =
+      std::min(ContentChecksum::kDefaultPageSize, options_.replica.chunk_size);
+  if (can_grow()) {
+    // Like open_replica_file(), which truncates both files.
+    allocated_size_ = load_size_word();
+    std::ranges::fill(std::span(file_).subspan(allocated_size_ / sizeof(Word)), Word{});
+    sums_file_.resize(
+        ContentChecksum::compute_storage_size(get_memory(), allocated_size_, page_size));
+    remaining_extension_time_ = network_.choose_duration(kMaxExtensionTime);
+  }
   process_ = std::make_shared<Process>(get_memory(), std::move(shared_state));
   ++step_count_;
   if (!has_replica()) return;
@@ -84,13 +117,13 @@ void ServerMachine::start_server(std::shared_ptr<ServerProcess> shared_state) {
       .mark_file_replicated = [] { return Result<void>(); }};
   configuration.options.process_id = process_->context.process->arbiter.get_run_id();
   if (!file_.empty()) {
-    sums_file_.resize(ContentChecksum::compute_storage_size(
-        options_.file_size,
-        std::min(ContentChecksum::kDefaultPageSize, options_.replica.chunk_size)));
+    sums_file_.resize(
+        ContentChecksum::compute_storage_size(get_memory(), options_.max_file_size, page_size));
     configuration.file.checksum_storage = sums_file_;
     configuration.file.checksum_address = kChecksumAddress;
-    configuration.file.checksummed_region = {
-        kChecksumAddress, options_.file_size - to_integer(kChecksumAddress) - sizeof(Word)};
+    configuration.file.checksummed_region = {kChecksumAddress,
+                                             options_.max_file_size - to_integer(kChecksumAddress)};
+    configuration.file.size_word_address = PoolOffset{options_.file_size - 2 * sizeof(Word)};
     if (options_.is_durable) network_.record_check(start_storage(configuration));
   }
   if (!file_.empty() || is_file_damaged_) {
@@ -136,6 +169,7 @@ void ServerMachine::handle_tick() {
     // The pool has no other member whose state could prevent this.
     replica.exclude_partner(replica.get_status().partner_process_id);
   });
+  if (can_grow()) extend_file();
   follow_assignment();
   if (process_ && (file_.empty() || is_file_damaged_)) maintain_file();
 }
@@ -178,7 +212,7 @@ void ServerMachine::maintain_file() {
   const bool has_stale_bytes = is_file_damaged_;
   stop_process();
   format_file();
-  for (size_t index = 0; has_stale_bytes && index < file_.size() - 1; ++index) {
+  for (size_t index = 0; has_stale_bytes && index < get_trailer_index(); ++index) {
     if (index != kDirtyFlagIndex) file_[index].value = network_.generate_id();
   }
   store_replica_record(get_memory(),
@@ -188,8 +222,8 @@ void ServerMachine::maintain_file() {
 }
 
 void ServerMachine::format_file() {
-  replace_file(FileContent(options_.file_size / sizeof(Word)));
-  file_[kDirtyFlagIndex] = file_.back() = local_word_;
+  replace_file(FileContent(options_.max_file_size / sizeof(Word)));
+  file_[kDirtyFlagIndex] = file_[get_trailer_index()] = local_word_;
 }
 
 void ServerMachine::replace_file(FileContent content, bool is_damaged) {
@@ -218,7 +252,8 @@ Result<ScrubReply> ServerMachine::scrub_file(ScrubMode mode) {
 }
 
 Result<FileContent> ServerMachine::copy_shared_content() const {
-  if (!storage_ && (file_[kDirtyFlagIndex] != local_word_ || file_.back() != local_word_)) {
+  if (!storage_ &&
+      (file_[kDirtyFlagIndex] != local_word_ || file_[get_trailer_index()] != local_word_)) {
     return make_error(EIO, "the dirty flag or the trailer of {} was overwritten", node_.name);
   }
   FileContent content = file_;

@@ -28,6 +28,7 @@ struct MachineOptions {
   std::vector<std::string> arbiter_addresses{};
   uint64_t file_size = 0;
   bool is_durable = false;
+  uint64_t max_file_size = file_size;  // A durable replica cannot grow.
 };
 
 class ServerMachine {
@@ -83,7 +84,11 @@ class ServerMachine {
   struct Connection;
   struct Process;
 
-  PoolMemory get_memory() { return {std::as_writable_bytes(std::span(file_)), false}; }
+  PoolMemory get_memory();
+  size_t get_trailer_index() const { return options_.file_size / sizeof(Word) - 1; }
+  bool can_grow() const { return options_.max_file_size != options_.file_size && !file_.empty(); }
+  uint64_t load_size_word() const;
+  void extend_file();
   void start_server(std::shared_ptr<ServerProcess> shared_state);
   Result<void> start_storage(ReplicaConfiguration& configuration);
   void handle_tick();
@@ -97,7 +102,9 @@ class ServerMachine {
   ServerMachines& machines_;
   const MachineOptions options_;
   Node node_;
-  FileContent file_;
+  FileContent file_;                                           // Has the maximum size.
+  std::atomic<uint64_t> allocated_size_ = options_.file_size;  // If can_grow().
+  Duration remaining_extension_time_{};
   std::vector<uint64_t> sums_file_;
   // Null unless the replica is durable. `file_` is then the memory of its latest process.
   std::unique_ptr<DurableStorage> storage_;

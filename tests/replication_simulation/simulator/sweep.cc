@@ -20,11 +20,15 @@ struct Scenario {
   std::string last_informed_machine{};
   // Begins at the hosts' first success after the restart, when they may not know the backup yet.
   bool starts_early = false;
+
+  // The file grows during the scenario.
+  bool has_growth() const { return name.starts_with("growth"); }
 };
 
 std::vector<Scenario> add_early_variants(std::vector<Scenario> scenarios) {
   for (Scenario variant : std::vector(scenarios)) {
-    if (!variant.last_informed_machine.empty()) continue;             // For the time of the sweep.
+    if (!variant.last_informed_machine.empty() || variant.has_growth())
+      continue;                                                       // For the time of the sweep.
     if (variant.name == "steady") variant.final_event = "confirmed";  // By either replica.
     variant.name += "_early";
     variant.starts_early = true;
@@ -74,6 +78,10 @@ const std::vector<Scenario>& get_scenarios() {
        false,
        1,
        "server1"},
+      {"growth", 600ms, kAddedRegisterEvent},
+      {"growth_during_catch_up", 700ms, kAddedRegisterEvent, {{"server1", "power-loss"}}, true},
+      {"growth_during_handover", 700ms, kAddedRegisterEvent, {{"server0", "kill"}}, true, "", true},
+      {"growth_during_move", 1000ms, kAddedRegisterEvent, {}, false, "server0"},
   });
   return scenarios;
 }
@@ -83,7 +91,10 @@ class ScenarioRun {
   ScenarioRun(const std::string& name, uint64_t seed, TraceWriter write_trace)
       : scenario_(*std::ranges::find(get_scenarios(), name, &Scenario::name)),
         cluster_(seed,
-                 {.has_preferred_primary = scenario_.has_preferred_primary,
+                 {.layout = scenario_.has_growth()
+                                ? RegisterLayout{.register_count = 6, .added_count = 3}
+                                : RegisterLayout(),
+                  .has_preferred_primary = scenario_.has_preferred_primary,
                   .arbiter_count = scenario_.arbiter_count},
                  std::move(write_trace)) {}
 
@@ -141,6 +152,7 @@ class ScenarioRun {
       TRY(check_safety_after_file_loss(cluster_));
     } else {
       if (!scenario_.last_informed_machine.empty()) TRY(wait_for_source_removal());
+      if (scenario_.has_growth()) TRY(wait_for_growth());
       TRY(check_final_failover(cluster_));
     }
     return network.get_event_counts();
@@ -199,6 +211,9 @@ class ScenarioRun {
     }
     if (!scenario_.retained_machine.empty()) cluster_.add_replica(scenario_.retained_machine);
     if (!scenario_.last_informed_machine.empty()) publish_table();
+    // The target of a move first allocates its file.
+    if (scenario_.has_growth())
+      cluster_.schedule_growth(scenario_.retained_machine.empty() ? 0ms : 350ms);
     return {};
   }
 
@@ -228,6 +243,12 @@ class ScenarioRun {
   Result<void> wait_for_source_removal() {
     const ServerMachine& source = cluster_.get_machines().at(get_source_address());
     return cluster_.run_until([&] { return source.is_removed(); }, 10s, "the end of the move");
+  }
+
+  Result<void> wait_for_growth() {
+    const EventCounts& counts = cluster_.get_network().get_event_counts();
+    return cluster_.run_until([&] { return counts.contains(kAddedRegisterEvent); }, 10s,
+                              "the growth");
   }
 
   const Scenario& scenario_;
