@@ -64,8 +64,8 @@ P5's limit on one file's reserved blocks, the calls after a timed-out write, and
 
 ## Second review
 
-Another reader, who wrote none of the changes, compared `tests/`, `specs/`, `.ci/` and the sanitizer options from d8e12810 to 3a1f90dc, and read the first reader's repairs.
-Each repaired test passed at least 30 times in a row on a loaded machine, in the release build. Nobody else has checked these repairs.
+A second independent review compared `tests/`, `specs/`, `.ci/` and the sanitizer options from d8e12810 to 20726bdc, and the first review's repairs.
+Each repaired test passed at least 30 times in a row on a loaded machine, in the release build. These repairs have had no independent check.
 
 ### Weaker, and repaired
 
@@ -105,13 +105,14 @@ An expired wait was a set-up error before too. A poll of 20 ms acts sooner after
 | `intercept_tls_get_addr=0` | The leak check no longer scans dynamic TLS blocks for pointers, which can add a report but hides no leak |
 | `tests/history/recorder.py` and `checker.py`, the Spin models, the scripts that name a page | Comments and paths |
 | Two refreshed defect patches | The same defects |
-| The first reader's repairs (21f4a80a, b87d2345) | Stricter than what they replaced |
+| The first review's repairs (21f4a80a, b87d2345) | Stricter than what they replaced |
 | Shorter removal logs (b8a188b9) | The required count of `exhaust-records` follows from the heaps' capacities, and the logs' length is no input of it. The earlier fall to 2,352 files stands |
 | Fewer default entries on a disk (d5ccf51a) | Only above 4 GiB. The fault tests' pool has 1 GiB |
 | A headroom of records (8eac23ce) | It changes no reported capacity, and so no required count |
 | `unmount_leaves_size_of_linked_file_outdated` (b53fb4cb) | Stricter. An outdated size is still its expected failure, and one without a mark now fails it |
 | `unmount_after_*_gives_ebusy`, `damaged_slot_of_primary_hides_file` | Their steps moved into shared files |
-| `PruneUseTest.ReadAndExecutionUpdateAccessTimeUnlessNoAtime` (93709ad4) | Waits for the RELEASE before another host reads the time. The same files must be listed |
+| `PruneUseTest.ReadAndExecutionUpdateAccessTimeUnlessNoAtime` (93709ad4) | Waits for the RELEASE before another host reads the time. The same files must be listed. The manual's "once the file is closed" thus means the RELEASE, which follows the return of `close` |
+| The docstrings of 198 scripts (61e447c1) | Without docstrings, their syntax trees are unchanged |
 
 ### Relaxed, and accepted
 
