@@ -64,7 +64,7 @@ P5's limit on one file's reserved blocks, the calls after a timed-out write, and
 
 ## Second review
 
-A second independent review compared `tests/`, `specs/`, `.ci/` and the sanitizer options from d8e12810 to 20726bdc, and the first review's repairs.
+A second independent review compared `tests/`, `specs/`, `.ci/` and the sanitizer options from d8e12810 to 6d072f1f, and the first review's repairs.
 Each repaired test passed at least 30 times in a row on a loaded machine, in the release build. These repairs have had no independent check.
 
 ### Weaker, and repaired
@@ -113,6 +113,7 @@ An expired wait was a set-up error before too. A poll of 20 ms acts sooner after
 | `unmount_after_*_gives_ebusy`, `damaged_slot_of_primary_hides_file` | Their steps moved into shared files |
 | `PruneUseTest.ReadAndExecutionUpdateAccessTimeUnlessNoAtime` (93709ad4) | Waits for the RELEASE before another host reads the time. The same files must be listed. The manual's "once the file is closed" thus means the RELEASE, which follows the return of `close` |
 | The docstrings of 198 scripts (61e447c1) | Without docstrings, their syntax trees are unchanged |
+| The replication simulator and `MachineTest` (6d072f1f) | Without added registers, the sizes, random draws and checks are the same. The fixture has only moved. The four new scenarios of growth have no early variant |
 
 ### Relaxed, and accepted
 
