@@ -12,7 +12,8 @@ namespace poolfs {
 // The whole memory takes the place of a damaged word.
 uint64_t Replica::load_required_size() const {
   const PoolMemory& memory = file_.memory;
-  if (memory.get_size() == memory.get_initial_size()) return file_.identity.file_size;
+  if (memory.get_size() == memory.get_initial_size())
+    return std::max(memory.get_size(), file_.identity.file_size);
   const std::optional<uint64_t> size =
       decode_size_word(memory.load_word(file_.size_word_address).value_or(Word{}));
   return std::clamp(size.value_or(UINT64_MAX), memory.get_initial_size(), memory.get_size());
