@@ -17,7 +17,10 @@ Result<int> run_growth(const GrowArguments& arguments) {
       grow_pool(arguments.pool.location, TRY(load_token_key(arguments.pool.options.token_file)),
                 arguments.size, make_change_observer(progress));
   progress.clear_line();
-  fmt::print("the pool has {}\n", format_size(TRY(size)));
+  fmt::print(
+      "the pool has {}\nCache trees keep their budgets, also those of 100%. Raise each with "
+      "`poolfs cache create DIR --max-size`.\n",
+      format_size(TRY(size)));
   return kExitSuccess;
 }
 
