@@ -84,7 +84,7 @@ class Benchmark:
         print(f"{name:8}", *(
             f"{kind} {operations[kind]['count'] / seconds:.0f}/s"
             f" p50 {operations[kind]['p50_us']:.0f} p99 {operations[kind]['p99_us']:.0f} us;"
-            for kind in ("hit", "miss", "publish") if kind in operations), flush=True)
+            for kind in ("hit", "miss", "publish") if operations[kind]["count"] != 0), flush=True)
 
     @contextlib.contextmanager
     def serve_pool(self, parent: Path, prefix: list[object], clients: int,

@@ -27,6 +27,12 @@ Both replicas must reach the same decision, so the position is used only if both
 
 If the server with the only current copy is killed and then restored, no file has the later position. Running mounts notice the loss, as they do for a rollback of whole devices.
 
+No rule on the files' content can detect that. Let a copy be taken at time T. In one history, all machines lose power at T. In another, the servers confirm more changes, are killed, and the copy is written back in place.
+The next start finds the same bytes, inodes and birth times in both, and arbiters keep nothing across a reboot. It must serve in the first history without an operator, so it serves in the second.
+
+Only the files' timestamps differ, and not even those after a rollback of the devices. A rule on them would depend on the clock, and would stop a healthy pool after a `touch`, like the
+[first fix](restored-replicas-serve-without-notice.md) for clean stops. A real fix needs a witness that is not restored with the replicas.
+
 ## Tests
 
 `restored_durable_primary_overwrites_backup.py` lost 10 of 10 files without the fix, and `damaged_last_group_overwrites_backup.py` lost its rename. Both are in `tests/regressions/servers`.

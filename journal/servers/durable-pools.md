@@ -115,3 +115,4 @@ No power loss has run on separate machines.
 
 So durability added about four flush times to a publish, where the goal is two. No profile was taken. The suspects are the load of pages that the write replaces, one copy-on-write fault
 for each page, two further copies of the data, and three wake-ups. Receiving whole pages into the group, and serving them from there until the checkpoint, would remove the first three.
+[Later measurements](durable-pools-under-load.md) have the profile, and runs with a memory limit.
