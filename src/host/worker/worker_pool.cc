@@ -9,6 +9,8 @@ constexpr std::chrono::microseconds kMinWorkerWait{25};
 // Adding a writer takes about ten round trips, so a request first waits for a busy one.
 constexpr std::chrono::microseconds kMaxWorkerWait{1600};
 constexpr std::chrono::seconds kFailedSearchDelay{1};
+// From a failed search to the next successful one, only one thread searches at a time: each failure
+// has read all partitions. See journal/partitions/idle-and-overload-traffic.md.
 constexpr int kMaxSearchingThreadCount = 32;
 constexpr uint32_t kIdleSweepsBeforeRemoval = 10;
 
@@ -62,11 +64,8 @@ Result<WorkerLease> WorkerPool::borrow_worker(WorkerKind kind, const std::stop_t
         return std::move(*lease);
       }
     }
-    if (wait == kMaxWorkerWait && environment_.get_monotonic_time() >= next_search_time_.load()) {
-      auto lease = searching_thread_count_++ < kMaxSearchingThreadCount ? try_add_writer(stop_token)
-                                                                        : std::nullopt;
-      --searching_thread_count_;
-      if (lease) return std::move(*lease);
+    if (wait == kMaxWorkerWait) {
+      if (auto lease = try_add_writer(stop_token)) return std::move(*lease);
     }
     if (is_stopped_or_aborted(stop_token)) return make_error(EINTR);
     environment_.sleep_for(wait);
@@ -96,6 +95,14 @@ std::optional<WorkerLease> WorkerPool::try_borrow_worker(size_t index,
 }
 
 std::optional<WorkerLease> WorkerPool::try_add_writer(const std::stop_token& stop_token) {
+  const int other_thread_count = searching_thread_count_++;
+  const auto end_search = [](std::atomic<int>* thread_count) { --*thread_count; };
+  const std::unique_ptr<std::atomic<int>, decltype(end_search)> scope(&searching_thread_count_);
+  std::chrono::nanoseconds search_time = next_search_time_;  // 0 unless a search has failed.
+  if (environment_.get_monotonic_time() < search_time ||
+      other_thread_count >= (search_time.count() == 0 ? kMaxSearchingThreadCount : 1)) {
+    return std::nullopt;
+  }
   for (size_t index = 0;; ++index) {
     SlotLock lock = writer_locks_[index].try_lock();
     if (!lock) continue;
@@ -104,6 +111,7 @@ std::optional<WorkerLease> WorkerPool::try_add_writer(const std::stop_token& sto
     if (slot.worker) continue;
     // An error is dropped here. The request gets the same error when it runs on an existing writer.
     if (host.get_workers().add_writer(slot, get_connection_token(stop_token)).value_or(false)) {
+      next_search_time_.compare_exchange_strong(search_time, {});
       return lend_worker(std::move(lock), host, slot, stop_token);
     }
     next_search_time_ = environment_.get_monotonic_time() + kFailedSearchDelay;
