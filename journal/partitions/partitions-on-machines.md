@@ -37,11 +37,11 @@ The first run found four things that one machine had not:
 - A publish took five round trips, because of the [reservations](reservations-in-many-partitions.md).
 - Offered 100,000 operations/s with cold hosts, the pool completed 42,000, and some requests took a minute. Nothing was wrong, but it did not degrade gracefully.
 - One server that I sampled passed 29,000 segments/s each way with *idle* hosts, which is 40% of what its tunnel can. An idle gateway sent about 50 requests a second, counting those to backups.
-  Every listener looks up the token file three times a second, on one partition. That is my guess for this server, and I did not confirm it.
+  Every listener looks up the token file three times a second, on one partition. That is my guess for this server. [A later count](idle-and-overload-traffic.md) confirms a hot partition, but a smaller one.
 
 **The rate is missed by a factor of 5 to 12, and I cannot say how much of that is poolfs.** The second run had a quarter fewer cores and more steal, and I ran no nginx beside it.
 But the rate *fell* as more was offered, and the servers' descriptors rose from 4,000 to 14,000. So overload makes hosts do more work: they open sockets, poll stalled servers and borrow cold writers.
-That needs a profile under a packet limit, which is the next step.
+[A count under a packet limit](idle-and-overload-traffic.md) found the searches for a writer and the polls.
 
 In the second run, a server was destroyed and 100 hosts were killed in the same second, at 5,400 operations/s of the other 900. **No healthy host got an error or a wrong answer.**
 The longest request of that second took 1.004 s. One took 4.6 s nine seconds later, for a reason that I do not know. The p99 of the other servers was not measured separately.

@@ -120,6 +120,30 @@ TEST_F(ManyHostsTest, StalledHostPollsLessOftenAmongManyOthers) {
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, (kPollCount - 3) * kExpectedPeriod);
 }
 
+TEST_F(ManyHostsTest, StallTimeoutFollowsTheRoundTripOfThePrimary) {
+  constexpr std::chrono::milliseconds kMaxStallTimeout{400};
+  start_pair();
+  Machine& primary = find_primary();
+  ReplicaLocator locator({first_.host_link.get_address(), second_.host_link.get_address()},
+                         derive_token_key(""), nullptr, std::make_shared<TaskScheduler>());
+  const auto poll_until_timeout_is = [&](std::chrono::milliseconds expected_timeout) {
+    return wait_until([&] {
+      locator.search_primary({});
+      return locator.get_stall_timeout() == expected_timeout;
+    });
+  };
+  const auto slow_down_primary = [&] {
+    primary.host_link.set_byte_delay(std::chrono::milliseconds(2));
+    return poll_until_timeout_is(kMaxStallTimeout);
+  };
+  ASSERT_TRUE(slow_down_primary());
+  primary.host_link.set_byte_delay({});
+  ASSERT_TRUE(poll_until_timeout_is(ReplicaLocator::kMinStallTimeout));
+  ASSERT_TRUE(slow_down_primary());
+  primary.host_link.set_partition(true, true);
+  EXPECT_TRUE(poll_until_timeout_is(ReplicaLocator::kMinStallTimeout));
+}
+
 TEST(RequestLimitTest, HostsFitIntoTheDescriptorsOfAReplica) {
   EXPECT_EQ(choose_request_limit(0, 1000), kMaxRequestCount);
   EXPECT_EQ(choose_request_limit(5000, 100), kMaxRequestCount);

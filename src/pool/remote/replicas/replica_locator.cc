@@ -10,7 +10,11 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kStallTimeout{100};
+// The polls of stalled hosts add to the load of a primary that is only slow. So the stall timeout
+// grows with its round trip. See journal/partitions/idle-and-overload-traffic.md.
+constexpr int kRoundTripsPerStallTimeout = 3;
+// The default failover timeout, before which no backup replaces a silent primary.
+constexpr milliseconds kMaxStallTimeout{400};
 // All hosts of a member stall at once. The fast period grows with their number, so that their polls
 // do not saturate the replica that must take over. See journal/core/poll-rate.md.
 constexpr std::chrono::microseconds kFastPollPeriodPerPoller{160};
@@ -130,7 +134,7 @@ ReplicaLocator::WaitScope ReplicaLocator::begin_wait() {
 }
 
 bool ReplicaLocator::is_stalled() const {
-  return wait_count_ != 0 && Clock::now() - progress_time_.load() > kStallTimeout;
+  return wait_count_ != 0 && Clock::now() - progress_time_.load() > get_stall_timeout();
 }
 
 std::optional<BackupSocket> ReplicaLocator::take_backup_socket() {
@@ -196,12 +200,15 @@ ReplicaLocator::Clock::time_point ReplicaLocator::run_poller(Server& server,
   // The pollers of all members run at the same times, so that their thread wakes up once for all.
   const Clock::time_point now = Clock::now();
   return std::min(std::max(server.poll_time + choose_poll_period(), now + kMinFastPollPeriod),
-                  now + kStallTimeout - now.time_since_epoch() % kStallTimeout);
+                  now + kMinStallTimeout - now.time_since_epoch() % kMinStallTimeout);
 }
 
 void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_token) {
   ControlClient& client = server.client;
   Result<ReplicaStatus> status = client.fetch_status({.is_stalled = is_stalled()}, stop_token);
+  // One slow poll, as after a pause, does not count, and one fast poll outweighs the average.
+  const milliseconds round_trip = duration_cast<milliseconds>(
+      std::min<Clock::duration>(server.round_trip.get_average(), client.get_latest_wait_time()));
   if (status || status.error().code == ETIMEDOUT)
     server.round_trip.record_sample(client.get_latest_wait_time());
   if (status && ring_ && status->table_version > ring_->get_table_version()) {
@@ -225,8 +232,13 @@ void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_tok
   for (const std::string& address : client.take_announced_addresses()) add_server(address, false);
   server.status = std::move(status);
   select_roles(server);
-  if (const ReplicaStatus* latest = get_status(server); latest != nullptr && primary_ == &server)
+  if (const ReplicaStatus* latest = get_status(server); latest != nullptr && primary_ == &server) {
     request_limit_ = choose_request_limit(latest->descriptor_budget, count_hosts());
+    stall_timeout_ =
+        std::clamp(kRoundTripsPerStallTimeout * round_trip, kMinStallTimeout, kMaxStallTimeout);
+  } else if (primary_ == nullptr || primary_ == &server) {
+    stall_timeout_ = kMinStallTimeout;
+  }
   update_latest_pair();
   if (ring_ && identity_.is_known()) exchange_ring_addresses(server);
   status_received_.notify_all();

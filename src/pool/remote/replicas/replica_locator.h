@@ -22,6 +22,8 @@ class ReplicaLocator {
  public:
   using Clock = std::chrono::steady_clock;
 
+  static constexpr std::chrono::milliseconds kMinStallTimeout{100};
+
   struct Primary {
     std::string address;               // Numeric.
     std::stop_token obsolete_token{};  // Stops when that server is known not to be the primary.
@@ -51,6 +53,8 @@ class ReplicaLocator {
   // For the RequestLimiter.
   size_t get_request_limit() const { return request_limit_.load(std::memory_order_relaxed); }
 
+  // The time without progress after which the fast polls start.
+  std::chrono::milliseconds get_stall_timeout() const { return stall_timeout_; }
   WaitScope begin_wait();
   void record_progress() { progress_time_.store(Clock::now(), std::memory_order_relaxed); }
 
@@ -105,6 +109,7 @@ class ReplicaLocator {
   const std::shared_ptr<TaskScheduler> scheduler_;
   std::atomic<uint32_t> wait_count_ = 0;
   std::atomic<Clock::time_point> progress_time_{};
+  std::atomic<std::chrono::milliseconds> stall_timeout_{kMinStallTimeout};
   std::atomic<bool> is_primary_busy_ = false;
   std::atomic<size_t> request_limit_ = kMaxRequestCount;
   BackupSocketPool backup_sockets_;
