@@ -121,3 +121,5 @@ An expired wait was a set-up error before too. A poll of 20 ms acts sooner after
 |---|---|
 | The history checker excuses EFAULT for a load with `--fill` (3ff56a7a) | The checker was wrong: the manual of 1.2.0 already gives SIGBUS for any fault on a file that is open with `O_RDWR` on a full pool. Like the excuse for stores, it does not check that the pool was full then. A wrong value, and an error of the same workload's `pread`, are still reported |
 | Two `HttpTest` downloads write to the last bytes, not the first (4f2f205e) | They now cover the case that gave wrong bytes. A write to bytes that were sent no longer ends the download, whose body is still that of its tag. These two no longer cover that case |
+
+The second review's own repairs (478c18cf, 8d6bff66, 9836b44f, ecf8b28b, 8162cdb2) were read by someone who had not written them. They add cases or restore a trigger, and raise no limit.
