@@ -1,8 +1,8 @@
 # Following the bottleneck on 48 machines
 
 At 72d6f97, a striped pool lost to nginx on the same eight servers: half its throughput with small objects, and a p99 of seconds through
-the mount. This is the order in which the limits showed, and what each remedy gave. [docs/reference/farm-performance.md](../../docs/reference/farm-performance.md) has the method and the
-current figures. Related decisions: [one-round-trip insertion](../partitions/insertion-in-one-round-trip.md), [skipped commits](../core/skipped-commit.md), and later
+the mount. This is the order in which the limits showed, and what each remedy gave. [Version 1.2 on separate machines](farm-figures-of-version-1.2.md) has the method and the
+resulting figures. Related decisions: [one-round-trip insertion](../partitions/insertion-in-one-round-trip.md), [skipped commits](../core/skipped-commit.md), and later
 [urgent batches](../servers/urgent-batches.md) and [batch counts](batch-counts.md).
 
 ## How to read the numbers

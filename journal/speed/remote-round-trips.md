@@ -147,4 +147,4 @@ Each directory of a path that is not pinned adds one, and a publish has three pa
 of a file or of such a directory. A pinned directory's check takes none if the daemon can read the caller's `/proc/TID/stack`, as root can.
 
 An idle host exchanges 31 kB/s with the server, in a pool formatted for 256 hosts.
-[Farm performance](../../docs/reference/farm-performance.md) has the figures of version 1.2 for 48 machines.
+[Farm performance](farm-figures-of-version-1.2.md) has the figures of version 1.2 for 48 machines.

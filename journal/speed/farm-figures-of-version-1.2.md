@@ -1,8 +1,8 @@
-# Farm performance
+# Version 1.2 on separate machines
 
 These figures compare version 1.2 with nginx on the same 8 servers, whose keys are hashed over them. **That version striped the file data, and kept all metadata on member 0.**
-Today's pools are [partitioned](../operations/partitions.md), so the round trips and the bottleneck that this page describes do not apply to them.
-[Performance](performance.md) has the figures of one machine. Each cell is the median of three runs, with their range. Latencies are in ms, over all operations of all hosts,
+Today's pools are [partitioned](../../docs/operations/partitions.md), so the round trips and the bottleneck that this page describes do not apply to them.
+[Performance](../../docs/reference/performance.md) has the figures of one machine. Each cell is the median of three runs, with their range. Latencies are in ms, over all operations of all hosts,
 and count from an operation's scheduled start. No run had an error or a wrong answer on a healthy host.
 
 ## What latency do 48 hosts get at the peak?
@@ -16,12 +16,10 @@ The hosts offer 20,000 operations/s, with a median size of 37 kB and a mean of 1
 | poolfs mount | 15 (13–18) | 157 (57–1,225) | 27 (24–32) | 256 (118–1,376) |
 | The mount, while two hosts are killed and two pause for 15 s | 14 (13–17) | 159 (118–1,141) | 25 (23–30) | 277 (222–1,258) |
 
-![Latencies at the peak](performance/farm-peak.png)
-
 A hit or a publish takes two dependent round trips, to member 0 and to a data member, where nginx takes one.
 
 The mount's p99 belongs to the hosts with the longest round trips. The kernel holds a directory's lock for a round trip in each create, rename and uncached lookup, and this load uses only four directories.
-In the worst run, one host fell behind, while the median host had a hit p99 of 61 ms. Use [HTTP](../guide/build-tools.md) where the build tool allows it.
+In the worst run, one host fell behind, while the median host had a hit p99 of 61 ms. Use [HTTP](../../docs/guide/build-tools.md) where the build tool allows it.
 
 ## How much can it serve?
 
@@ -30,8 +28,6 @@ In the worst run, one host fell behind, while the median host had a hit p99 of 6
 | nginx | 34,400 (32,700–40,200) | 138,000 (131,000–144,000) |
 | **poolfs over HTTP** | 39,900 (36,300–42,600) | 154,000 (140,000–171,000) |
 | poolfs mount | 35,700 (33,800–37,500) | 36,300 (30,000–48,200) |
-
-![Closed loops](performance/farm-throughput.png)
 
 With real sizes the servers' links are the limit, and poolfs passes nginx by the hosts' content caches.
 
@@ -54,7 +50,7 @@ and the median miss grows from 3.8 to 12.5 ms.
 
 Half of the throughput, so **8 such servers carry the peak with little to spare.** With 4 cores each and 24 hosts, a closed loop over HTTP completed 27,500 (27,100–28,600) operations/s,
 against 52,300 (50,600–52,300) with one copy. Another set of 8, one of which got little CPU time, fell to 13,000.
-[Replication](../../journal/speed/replication-on-machines.md#on-separate-machines) has the latencies and the failovers, on 12 servers.
+[Replication](replication-on-machines.md#on-separate-machines) has the latencies and the failovers, on 12 servers.
 
 ## How was this measured?
 
@@ -62,8 +58,8 @@ against 52,300 (50,600–52,300) with one copy. Another set of 8, one of which g
   Member 0 ran on a machine of ordinary speed, and not on the slowest.
 - The pool has 24 GiB and default options. Mounts use `/dev/fuse`, the kernel's default. `poolfs cache create --max-size 100%` kept it 82 to 90% full by eviction, and the four directories are pinned.
 - nginx stores into tmpfs with WebDAV's `PUT`. It neither records uses nor evicts.
-- The load is [`poolfs bench` on several machines](performance.md#http-and-several-machines), with `--external-eviction` and `--sizes medium` or `small`. Runs last 30 s, and nginx and poolfs alternate.
-  The runs with 48 hosts are of 419d20c, and those with 256 of 2de0224. They precede [urgent batches](../../journal/servers/urgent-batches.md), which in one interleaved run
+- The load is [`poolfs bench` on several machines](../../docs/reference/performance.md#http-and-several-machines), with `--external-eviction` and `--sizes medium` or `small`. Runs last 30 s, and nginx and poolfs alternate.
+  The runs with 48 hosts are of 419d20c, and those with 256 of 2de0224. They precede [urgent batches](../servers/urgent-batches.md), which in one interleaved run
   lowered the mount's p99 at the peak by a third, and cost its median hit and its closed loop with 3 kB 13% each.
 
-[farm.txt](performance/farm.txt) has every run, and [the journal](../../journal/speed/farm-bottlenecks.md) each mechanism's gain.
+[The results file](farm-figures-of-version-1.2.txt) has every run, and [Following the bottleneck](farm-bottlenecks.md) each mechanism's gain.
