@@ -161,11 +161,25 @@ void RedoLog::end_change() {
 
 Result<void> RedoLog::flush_changes() { return flush_through(appended_position_); }
 
+// The caller waits for `position`, not for a mutex: under load, the flusher would lock that again
+// at once, and starve the checkpoint until the log is full.
 Result<void> RedoLog::flush_through(uint64_t position) {
   if (durable_position_ >= position) return get_failure();
-  const std::scoped_lock flush_lock(flush_mutex_);
+  std::unique_lock lock(flush_mutex_);
+  flush_ended_.wait(lock, [&] { return !is_flushing_ || durable_position_ >= position; });
+  if (durable_position_ >= position) return get_failure();
+  is_flushing_ = true;
+  lock.unlock();
+  Result<void> result = flush_open_group();
+  lock.lock();
+  is_flushing_ = false;
+  flush_ended_.notify_all();
+  return result;
+}
+
+Result<void> RedoLog::flush_open_group() {
   std::unique_lock lock(mutex_);
-  if (has_failed_ || durable_position_ >= position) return failure_;
+  if (has_failed_) return failure_;
   const GroupHeader group{.position = open_position_, .size = std::exchange(open_size_, 0)};
   const uint64_t history_position = appended_history_position_;
   const uint64_t padded_size = round_up(group.size, kLogBlockSize);

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -112,6 +113,7 @@ class RedoLog final : public ChangeLog {
   void wake_sessions();
   bool overlaps_running_change(std::span<const PoolOperation> operations) const;
   Result<void> flush_through(uint64_t position);
+  Result<void> flush_open_group();
   Result<void> write_group(std::span<std::byte> blocks, const GroupHeader& group);
   // `address` may name the page sums. The result ends at their end, or at that of the memory.
   std::span<const std::byte> get_content(uint64_t address, uint64_t size) const;
@@ -140,7 +142,9 @@ class RedoLog final : public ChangeLog {
   std::vector<std::byte> slice_;
 
   std::mutex flush_mutex_;
-  LogBlocks flushed_group_;
+  std::condition_variable flush_ended_;
+  bool is_flushing_ = false;
+  LogBlocks flushed_group_;  // Belongs to the thread that has set `is_flushing_`.
 
   mutable std::recursive_mutex mutex_;
   size_t change_depth_ = 0;
