@@ -73,7 +73,7 @@ The classes and attempts are recorded by area: [names](leads-of-names.md), [page
 
 ## Not tested
 
-Real DAX devices and their write-back order, `check-fabric` on them, `poolfs-gateway@.service`, and a durable pool under a memory limit.
+Real DAX devices and their write-back order, `check-fabric` on them, and `poolfs-gateway@.service`.
 CI runs nearly all regression scripts only on the machine's own kernel.
 
 ## Unexplained

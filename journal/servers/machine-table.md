@@ -34,6 +34,26 @@ One short run of `bench/machine_changes.py --size 512M --gateways 1 --seconds 1 
 Going from 4 to 8 machines took 6.4 s, and from 8 to 6 took 3.6 s. The p99 was 4.3 and 5.2 ms, against 10.0 ms without a change, and the longest request took 39 ms.
 The capacity was 13,800, 38,100 and 33,600 operations/s on 4, 8 and 6 machines. Twice the cores cannot explain that ratio, so other load or the cold start lowered the first figure. The script now warms up first.
 
+### On an idle machine
+
+Three runs of `bench/machine_changes.py --gateways 8 --change-seconds 16` at b1c205a6, on 32 virtual CPUs. Each server had one core, and the pool 2 GiB before it grew. No request failed.
+
+| | Run 1 | Run 2 | Run 3 | Goal |
+|---|--:|--:|--:|--:|
+| 1,000 operations/s on 4, 8 and 6 machines | 37, 53, 41 | 42, 57, 43 | 43, 53, 44 | |
+| 8 machines to 4 | 1.44 | 1.35 | 1.25 | 1.7 |
+| The worst operation's p99 without a change, ms | 6.9 | 5.0 | 6.0 | |
+| From 4 to 8, in 10 to 12 s: p99; maximum | 162; 400 | 115; 400 | 122; 303 | Twice the usual; 1,000 |
+| Twice the size | 3,087; 3,466 | 3.2; 16 | 3.3; 57 | |
+| From 8 to 6, in 6 to 7 s | 487; 1,092 | 48; 191 | 115; 332 | |
+
+**Both ratios are missed, and the limit of 1 s in one run.** The loaded run above had suggested that a move costs no latency, but it offered a third of this rate.
+No profile was taken, so these causes are guesses:
+
+- A catch-up is not paced, and shares the one core of a server that is half loaded. In an open loop, a slow partition also holds up the clients' later requests.
+- The first run was the first to touch that much of the virtual machine's memory. Its growth took 10.7 s, against 1.5 s later, so the allocation may have stalled the server's only core.
+- The gateways and the load share 24 cores and 128 clients, which may limit the rate on 8 machines.
+
 ## What the tests found
 
 The simulator's sweep got three scenarios with a table. With their early variants, which the test leaves out, they have 19,380 cases.
