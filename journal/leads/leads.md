@@ -55,6 +55,7 @@ The classes and attempts are recorded by area: [names](leads-of-names.md), [page
 
 **Hosts and servers**
 
+- Deleted files count towards the threshold of eviction until they are freed. At 3 GB/s of uploads and deletions, hosts therefore [evicted recent entries](../speed/roofline-and-missed-targets.md#wrong-guesses) of a small tree (run).
 - An operation whose attempt takes over 0.27 s can [retry without end](../core/starvation.md). With a round trip of 40 ms and 2,000 PUTs a second, `cache create` took over 45 s (run).
 - [Any user can restart listings](../bugs/any-user-restarts-listings.md) while over half of the records are used. [Memory grows](../mount/daemon-memory.md) with frequent fences.
 - Only a remote host or `poolfs fence` recovers a crashed remote host's record (run): a mapped host cannot revoke its connections.
