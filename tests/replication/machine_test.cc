@@ -113,6 +113,30 @@ TEST_P(InterruptedMoveTest, RemovalOfALostMachineEndsTheMove) {
 INSTANTIATE_TEST_SUITE_P(, InterruptedMoveTest, testing::Values(0, 1, 3),
                          testing::PrintToStringParamName());
 
+// Partition 0 moves from machine 0 or 1, the parameter, to machine 3. Machine 2 is its arbiter.
+class LostArbiterMachineTest : public MachineTest, public testing::WithParamInterface<uint32_t> {};
+
+TEST_P(LostArbiterMachineTest, RemovalOfTheOnlyArbiterEndsTheMove) {
+  start_pool(3, 1);
+  Workload workload(url_);
+  const MemberAddresses member = load_table().partitions[0].list_addresses();
+  machines_[2].destroy_machine();
+  // Without a valid ticket, a primary that is the source cannot hand over its role.
+  ASSERT_TRUE(wait_until([&] {
+    const MemberReport report = fetch_member_report(member, key_);
+    return report.find_primary() != nullptr && report.find_primary()->has_valid_ticket == 0;
+  }));
+  publish_move({.replica_index = GetParam(), .target_machine = machines_[3].address});
+  workload.wait_for_progress();
+  change_pool("remove", {2});
+  expect_machines({0, 1, 3});
+  EXPECT_EQ(load_table().partitions[0].replicas[GetParam()].machine, machines_[3].address);
+  expect_files(url_, workload.finish_workload());
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostArbiterMachineTest, testing::Values(0, 1),
+                         testing::PrintToStringParamName());
+
 TEST_F(MachineTest, MachineThatListsItselfWaitsUntilItIsAdded) {
   start_pool(3, 0);
   listed_addresses_.push_back(machines_.emplace_back().address);
@@ -300,6 +324,16 @@ TEST(MovePlanTest, MachinesGetEqualShares) {
     for (size_t index = 0; index < initial_count; ++index)
       apply_change(table, {.removed_machines = {fmt::format("m{}:7468", index)}});
   }
+}
+
+TEST(MovePlanTest, MovingPartitionGetsNoSecondMove) {
+  MachineTable table = make_table(3);
+  const MachineChange change{.added_machines = {"new:7468"}, .removed_machines = {"m1:7468"}};
+  begin_move(table, {0, 0, "other:7468"});
+  const PartitionAssignment assignment = table.partitions[0];
+  while (const std::optional<ReplicaMove> move = plan_next_move(table, change))
+    begin_move(table, *move);
+  EXPECT_EQ(table.partitions[0], assignment);
 }
 
 TEST(MachineTableTest, MergeKeepsTheMovesOfBothTablesInEitherOrder) {

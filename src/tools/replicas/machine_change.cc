@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 #include <thread>
 
 #include "common/net/socket_address.h"
@@ -10,6 +11,7 @@
 #include "pool/remote/replicas/machine_client.h"
 #include "server/durable/durable_file.h"
 #include "tools/replicas/change_lock.h"
+#include "tools/replicas/machine_ring.h"
 
 namespace poolfs {
 namespace {
@@ -124,8 +126,12 @@ Result<std::map<std::string, uint64_t>> count_planned_moves(MachineTable table,
                                                             const MachineChange& change) {
   std::map<std::string, uint64_t> move_counts;
   std::map<std::string, std::string> machines_by_address;
+  for (PartitionAssignment& assignment : table.partitions) {
+    if (assignment.is_moving()) finish_move(assignment);
+  }
   while (const std::optional<ReplicaMove> move = plan_next_move(table, change)) {
     begin_move(table, *move);
+    finish_move(table.partitions[move->partition_index]);
     ++move_counts[move->target_machine];
   }
   // Machines on one host must not share a port, whichever replicas later moves give them.
@@ -212,10 +218,15 @@ class MachineChanger {
   Result<MachineTable> run_moves() {
     while (true) {
       publish_table();
-      const auto moving = std::ranges::find_if(table_.partitions, &PartitionAssignment::is_moving);
+      const std::optional<ReplicaMove> move = plan_next_move(table_, change_);
+      auto moving = std::ranges::find_if(table_.partitions, [&](const auto& assignment) {
+        return assignment.is_moving() && !awaits_removal(assignment);
+      });
+      if (moving == table_.partitions.end() && !move)
+        moving = std::ranges::find_if(table_.partitions, &PartitionAssignment::is_moving);
       if (moving != table_.partitions.end()) {
         TRY(poll_move(moving - table_.partitions.begin()));
-      } else if (const std::optional<ReplicaMove> move = plan_next_move(table_, change_)) {
+      } else if (move) {
         // Another command may have run while this one was paused beyond its leases.
         TRY(check_machine_count(table_, change_));
         begin_move(table_, *move);
@@ -232,10 +243,24 @@ class MachineChanger {
     for (const std::string& machine : table_.list_machines()) {
       if (std::ranges::count(machines, machine) == 0) machines.push_back(machine);
     }
-    for (const auto& reply :
-         exchange_machine_tables(machines, key_, table_, kPublicationGracePeriod)) {
-      if (reply) std::ignore = table_.merge_table(reply->table);
+    const auto replies = exchange_machine_tables(machines, key_, table_, kPublicationGracePeriod);
+    silent_machines_.clear();
+    for (size_t index = 0; index < machines.size(); ++index) {
+      if (replies[index]) {
+        std::ignore = table_.merge_table(replies[index]->table);
+      } else {
+        silent_machines_.insert(machines[index]);
+      }
     }
+  }
+
+  bool is_silent(const std::string& machine) const { return silent_machines_.contains(machine); }
+
+  // A move needs an arbiter. It gets another only when further moves have changed the machines.
+  bool awaits_removal(const PartitionAssignment& assignment) const {
+    return std::ranges::all_of(list_arbiter_machines(table_, assignment), [&](const auto& machine) {
+      return change_.is_removed(machine) && is_silent(machine);
+    });
   }
 
   void wait_for_next_poll(const std::string& progress) const {
@@ -298,6 +323,9 @@ class MachineChanger {
                             format_size(status->get_required_size()));
       }
     }
+    const std::vector<std::string> arbiters = list_arbiter_machines(table_, assignment);
+    if (std::ranges::all_of(arbiters, std::bind_front(&MachineChanger::is_silent, this)))
+      state += fmt::format(": waiting for an arbiter on {}", fmt::join(arbiters, " or "));
     wait_for_next_poll("moving a replica of " + description + state);
     return {};
   }
@@ -306,6 +334,7 @@ class MachineChanger {
   const TokenKey& key_;
   const MachineChange& change_;
   const ChangeObserver& observer_;
+  std::set<std::string> silent_machines_;  // At the latest publication.
 };
 
 }  // namespace

@@ -21,17 +21,6 @@ std::optional<SocketAddress> find_local_address(const std::string& address) {
   return std::nullopt;
 }
 
-// Starts after the backup's machine, so that the partitions have different arbiters.
-std::vector<std::string> list_third_machines(const PartitionAssignment& assignment,
-                                             std::vector<std::string> machines) {
-  std::ranges::rotate(machines, std::ranges::find(machines, assignment.replicas[1].machine));
-  // The source of a move is listed last, and stays only if there is no other machine.
-  for (const ReplicaSite& site : assignment.list_sites()) {
-    if (machines.size() > 1) std::erase(machines, site.machine);
-  }
-  return machines;
-}
-
 Result<void> check_machine_count(size_t count) {
   if (count >= kMinRingSize && count <= kMaxMemberCount) return {};
   return make_error(EINVAL,
@@ -154,6 +143,15 @@ std::string choose_listen_address(const std::string& address,
   return (is_ipv6 ? "[::]" : "0.0.0.0") + address.substr(remove_port(address).size());
 }
 
+// Starts after the backup's machine, so that the partitions have different arbiters.
+std::vector<std::string> list_arbiter_machines(const MachineTable& table,
+                                               const PartitionAssignment& assignment) {
+  std::vector<std::string> machines = table.list_machines();
+  std::ranges::rotate(machines, std::ranges::find(machines, assignment.replicas[1].machine));
+  for (const ReplicaSite& site : assignment.list_sites()) std::erase(machines, site.machine);
+  return machines.empty() ? table.list_machines() : machines;
+}
+
 ReplicaServiceOptions plan_ring_replica(const RingOptions& ring, const MachineTable& table,
                                         uint32_t partition_index, const ReplicaSite& site,
                                         const ReplicaServiceOptions& common_options,
@@ -174,7 +172,7 @@ ReplicaServiceOptions plan_ring_replica(const RingOptions& ring, const MachineTa
   options.own_address = site.get_address();
   options.peer_address = assignment.replicas[has_second_peer ? 1 : 0].get_address();
   options.server.listen_address = choose_listen_address(options.own_address, machines);
-  options.arbiter_addresses = list_third_machines(assignment, machines);
+  options.arbiter_addresses = list_arbiter_machines(table, assignment);
   // All replicas of a machine catch up at once, and their queues add up on its link.
   options.server.primary_count = divide_up(table.partitions.size(), machines.size());
   options.copy_window_size /= options.server.primary_count;

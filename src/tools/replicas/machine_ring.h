@@ -35,6 +35,11 @@ bool is_local_address(const std::string& address);
 std::string choose_listen_address(const std::string& address,
                                   std::span<const std::string> machines);
 
+// Returns the machines without a site of `assignment`. If a move has a site on every machine, it
+// returns all, and the primary selects the one that is outside its current pair.
+std::vector<std::string> list_arbiter_machines(const MachineTable& table,
+                                               const PartitionAssignment& assignment);
+
 // Returns the settings of the replica at `site`, with the others of `common_options`. If `table`
 // does not assign the partition to `site`, the replica is leaving.
 ReplicaServiceOptions plan_ring_replica(const RingOptions& ring, const MachineTable& table,

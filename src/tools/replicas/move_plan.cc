@@ -45,6 +45,7 @@ std::optional<ReplicaMove> plan_next_move(const MachineTable& table, const Machi
   std::optional<ReplicaMove> best_move;
   std::tuple<bool, int, int> best_rank;
   for (uint32_t partition_index = 0; partition_index < table.partitions.size(); ++partition_index) {
+    if (table.partitions[partition_index].is_moving()) continue;
     const auto& replicas = table.partitions[partition_index].replicas;
     for (const uint32_t replica_index : {0U, 1U}) {
       const std::string& source = replicas[replica_index].machine;

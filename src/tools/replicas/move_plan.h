@@ -23,7 +23,8 @@ struct ReplicaMove {
 };
 
 // Moves replicas only from the removed machines or to the added ones, and evens out first the
-// primaries and then the replicas of the machines. Returns nothing once the change is complete.
+// primaries and then the replicas of the machines. Skips moving partitions, and returns nothing if
+// no other needs a move.
 std::optional<ReplicaMove> plan_next_move(const MachineTable& table, const MachineChange& change);
 
 // The partition must not be moving.
