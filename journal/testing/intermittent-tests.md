@@ -138,3 +138,7 @@ About 10,000 tests and scripts ran so, confined to 10 cores.
 | `WriteIsDelayedWhileItsHostEvicts...`, once | Not confirmed. By reading, the hook was set in the middle of a round. 300 runs of the suite's tests with stalls of 20 ms passed | None |
 
 `RepeatedWaitsAddNoThreads` counted the threads of the patch. The tests of `poolfs run` served no call beside the second preloaded library, and the longest sweeps exceeded their timeouts.
+
+## A port of a killed process
+
+`conda/bazel-grpc` failed once at a load of 100. It restarted a gateway as soon as `kill -KILL` had returned, and the old process still had the port. The script now waits for that process's exit.

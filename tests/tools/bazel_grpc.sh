@@ -110,9 +110,9 @@ expect_hits warm "$action_count"
 remove_blobs="$POOLFS_BINARY prune $cluster/host0/cache --max-age 0 >/dev/null"
 run_build evicted 1 "$write_token" "[ -e $PWD/pruned ] || { : >$PWD/pruned; $remove_blobs; }"
 
-# The hook ends once the gateway is dead, and Bazel's retries wait for its successor.
+# Bazel's retries wait for the killed gateway's successor. The port is in use until that has exited.
 (
-  until [[ -e killed ]]; do sleep 0.05; done
+  until [[ -e killed ]] && ! kill -0 "$(<gateway1.pid)" 2>/dev/null; do sleep 0.05; done
   start_gateway 1
 ) &
 run_build gateway-killed 1 "$write_token" \
