@@ -41,8 +41,8 @@ Hosts load the size words together with the usage words: for `statfs`, for the b
 
 ## What it does not do
 
-- The trailer of a grown file no longer follows every byte that changes. A copy of a running replica still counts as restored, and the page sums cover the added pages.
-  A durable server notices a truncation of only the added part at its next read of that part, or at its next start.
+- The trailer of a grown file no longer follows every byte that changes. So [a copy that is torn only in the added blocks](../bugs/torn-copy-of-grown-replica-is-recovered.md) counts as restored, and is not refused.
+  Leaving a truncation of those blocks to the next read or start was a wrong guess: [it lost a partition](../bugs/truncated-grown-replica-counts-as-current.md), and servers now compare the file's size.
 - The records and the table do not grow. At the maximum size, the default entry limit of a pool in memory suits a mean file size down to about 64 KiB.
 - Servers with `--peer` have no machine request, so nothing reports their free space or grants the lock. The command refuses them.
 

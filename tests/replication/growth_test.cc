@@ -1,9 +1,12 @@
 // `poolfs grow`. The directory's CMakeLists.txt also runs some of these tests on durable servers.
 #include "format/growth.h"
 
+#include <fcntl.h>
+
 #include "format/level_word.h"
 #include "format/superblock.h"
 #include "machine_fixture.h"
+#include "pool/durable/log_format.h"
 
 namespace poolfs::test {
 namespace {
@@ -130,6 +133,39 @@ TEST_F(GrowthTest, ReplacedAndAddedMachinesGetGrownFiles) {
   start_machine(0);
   wait_until_redundant();
   expect_grown_pool();
+}
+
+// Each file keeps its trailer. No request accesses the removed bytes, so none raises SIGBUS.
+TEST_F(GrowthTest, TruncatedFilesAreReplacedWhileTheirServersRun) {
+  start_pool(3, 0);
+  grow_and_fill_pool();
+  const uint64_t size = file_size(get_first_path(0));
+  for (const size_t index : {1, 0}) {
+    resize_file(get_first_path(index), index == 0 ? size - 1 : size * 3 / 4);
+    ASSERT_TRUE(wait_until([&] {
+      std::error_code error;
+      return file_size(get_first_path(index), error) == size;
+    })) << index;
+    wait_until_redundant();
+  }
+  machines_[1].destroy_machine();
+  start_machine(1);
+  wait_until_redundant();
+  expect_grown_pool();
+}
+
+// A replay or a checkpoint would otherwise restore the size of a truncated image, with a hole.
+TEST(GrownImageTest, WriteDoesNotExtendATruncatedImage) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "pool";
+  FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  resize_file(path, kMiB);
+  const DurableFiles files =
+      REQUIRE(DurableFiles::attach_files(make_disk_file(std::move(file), path), nullptr, nullptr));
+  ASSERT_OK(files.write_content(kMiB - kLogBlockSize, LogBlock{}.bytes));
+  resize_file(path, kMiB / 2);
+  EXPECT_ERRNO(files.write_content(kMiB - kLogBlockSize, LogBlock{}.bytes), ENODATA);
+  EXPECT_EQ(file_size(path), kMiB / 2);
 }
 
 TEST_F(GrowthTest, RefusalsNameTheCauseAndChangeNothing) {

@@ -11,6 +11,11 @@ class SystemFile final : public DiskFile {
   SystemFile(FileDescriptor file, std::string path, uint64_t base_offset)
       : file_(std::move(file)), path_(std::move(path)), base_offset_(base_offset) {}
 
+  Result<uint64_t> load_size() override {
+    const off_t size = lseek(file_.get(), 0, SEEK_END);
+    if (size < 0) return make_system_error(fmt::format("cannot read the size of {}", path_));
+    return size - std::min<uint64_t>(size, base_offset_);
+  }
   Result<void> read_bytes(uint64_t offset, std::span<std::byte> output) override {
     return transfer_bytes(pread, "read", offset, output);
   }

@@ -14,6 +14,7 @@ class DiskFile {
  public:
   virtual ~DiskFile() = default;
 
+  virtual Result<uint64_t> load_size() = 0;
   // Fails with ENODATA if the file ends before `output` is full.
   virtual Result<void> read_bytes(uint64_t offset, std::span<std::byte> output) = 0;
   virtual Result<void> write_bytes(uint64_t offset, std::span<const std::byte> bytes) = 0;

@@ -84,9 +84,17 @@ Result<void> DurableFiles::write_trailer(uint64_t position) const {
                              get_bytes(Word{position / kLogBlockSize, trailer_reference_.tag}));
 }
 
+Result<void> DurableFiles::check_image_size(uint64_t min_size) const {
+  const uint64_t size = TRY(image_->load_size());
+  if (size >= min_size) return {};
+  return make_error(ENODATA, "the file is truncated: it has {} of at least {} bytes", size,
+                    min_size);
+}
+
 Result<void> DurableFiles::write_content(uint64_t address, std::span<const std::byte> bytes) const {
   if (address >= kSumsAddress)
     return sums_ ? sums_->write_bytes(address - kSumsAddress, bytes) : Result<void>();
+  TRY(check_image_size(address + bytes.size()));
   for (const uint64_t stamp_address : {to_integer(kDirtyFlagOffset), trailer_reference_.value}) {
     const uint64_t stamp_end = stamp_address + sizeof(Word);
     if (stamp_address == 0 || stamp_end <= address || address + bytes.size() <= stamp_address)

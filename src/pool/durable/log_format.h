@@ -11,8 +11,9 @@
 // 1. A group is written only after the previous group is synchronized.
 // 2. The image receives only changes that are in a synchronized group.
 // 3. The image has every change before the stamp of its flag, and none from the stamp of its
-//    trailer on. A sequential copy keeps both properties. After a power loss, the first one holds
-//    for the header's tail, which is at most that stamp.
+//    trailer on. A sequential copy keeps both properties, except for the second in the blocks that
+//    a growth has added after the trailer. After a power loss, the first one holds for the header's
+//    tail, which is at most that stamp.
 #pragma once
 
 #include <array>
@@ -79,7 +80,9 @@ class DurableFiles {
   Result<uint64_t> read_trailer_position() const;
   Result<void> write_trailer(uint64_t position) const;
 
-  // Omits the flag and the trailer.
+  // Fails with ENODATA if the image has fewer than `min_size` bytes.
+  Result<void> check_image_size(uint64_t min_size) const;
+  // Omits the flag and the trailer. Does not extend the image, which would hide a truncation.
   Result<void> write_content(uint64_t address, std::span<const std::byte> bytes) const;
   Result<void> write_back_content() const;
   Result<void> sync_content() const;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <unistd.h>
 
 #define XXH_INLINE_ALL
 #include <xxhash.h>
@@ -90,6 +91,14 @@ Result<void> check_pool_origin(const MappedPool& pool, uint64_t identity, const 
   return make_refusal(pool, "is a copy of a pool that was in use");
 }
 
+// The trailer of a grown file is not at its end, and can survive a truncation. A growth extends the
+// file before the memory, so the size of the memory is loaded first.
+bool is_grown_file_truncated(const MappedPool& pool) {
+  const uint64_t size = pool.get_size();
+  return size != pool.get_memory().get_initial_size() &&
+         std::cmp_less(lseek(pool.get_file().get(), 0, SEEK_END), size);
+}
+
 // Does nothing if another holder was first.
 Result<void> raise_trailer(const PoolMemory& memory, const Word& reference, const Word& flag) {
   if (reference == Word{}) return {};
@@ -146,7 +155,8 @@ Result<void> DirtyFlag::raise_generation() {
   const PoolMemory& memory = pool_.get_memory();
   while (true) {
     const Word flag = TRY(load_valid_flag(pool_, identity_, trailer_reference_));
-    if ((latest_value_ != 0 && !has_own_flag()) || (slot_ && !slot_->is_intact())) {
+    if ((latest_value_ != 0 && !has_own_flag()) || (slot_ && !slot_->is_intact()) ||
+        is_grown_file_truncated(pool_)) {
       return make_error(ESTALE);
     }
     // The holder that stored `flag` may have been paused or killed before it raised the trailer.

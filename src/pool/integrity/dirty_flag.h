@@ -2,7 +2,8 @@
 // not cover: it was copied, or lost its page cache, during use. A killed process loses no store,
 // and leaves a pool that is still valid. See journal/core/pool-identity.md.
 //
-// The flag is a word in the first page, and the trailer a word after the last region.
+// The flag is a word in the first page, and the trailer a word after the last region. Only the
+// blocks that a growth adds to a replica follow the trailer.
 //
 // Invariants:
 // 1. The flag of a file is on storage before its holder stores anything else, and is cleared only

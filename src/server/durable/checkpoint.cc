@@ -91,10 +91,13 @@ Result<void> RedoLog::check_files() {
   return result ? result : record_failure(result.error());
 }
 
-// Any truncation removes the trailer.
+// The trailer of a grown file is not at its end, and can survive a truncation.
 Result<void> RedoLog::check_image() const {
-  const Result<Word> flag =
-      files_.read_trailer_position().and_then([this](uint64_t) { return files_.read_flag(); });
+  const Result<Word> flag = [this]() -> Result<Word> {
+    TRY(files_.check_image_size(memory_.get_size()));
+    TRY(files_.read_trailer_position());
+    return files_.read_flag();
+  }();
   if (flag == make_dirty_flag(tail_ / kLogBlockSize, log_id_)) return {};
   if (!flag && flag.error().code != ENODATA && flag.error().code != EUCLEAN)
     return tl::make_unexpected(flag.error());

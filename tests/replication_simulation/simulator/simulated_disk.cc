@@ -13,6 +13,8 @@ class SimulatedDisk::OpenFile final : public DiskFile {
  public:
   OpenFile(SimulatedDisk& disk, FileIndex index) : disk_(disk), file_(disk.files_[index]) {}
 
+  Result<uint64_t> load_size() override { return file_.cached_bytes.size(); }
+
   Result<void> read_bytes(uint64_t offset, std::span<std::byte> output) override {
     if (offset + output.size() > file_.cached_bytes.size()) return make_error(ENODATA);
     copy_bytes(std::span(file_.cached_bytes).subspan(offset, output.size()), output);
