@@ -23,7 +23,7 @@ The limits of the kernel have [their own proofs](../mount/kernel-limits.md). The
 | A torn copy within one tick | Loss | [Too costly](torn-copy-within-one-tick-is-accepted.md#an-attempt-with-store-counters) | Exact counters cost 15% of a publication, or cap the pool at 90,000 a second |
 | A torn copy of a grown durable replica | Loss | [Open](torn-copy-of-grown-replica-is-recovered.md) | The trailer precedes the added blocks. Moving it changes the format, and was not attempted |
 | Both block devices are rolled back | Loss | [Proof](restored-replicas-serve-without-notice.md) | Every byte and inode equals that of an earlier valid start |
-| Durable replicas are killed and restored | Loss | [Open](restored-durable-primary-overwrites-backup.md#what-remains) | No file has the later position. This has neither a proof nor an attempt |
+| Durable replicas are killed and restored | Loss | [Proof](restored-durable-primary-overwrites-backup.md#what-remains) | The files have the same bytes and inodes as after a power loss at the time of the copy |
 | A host resumes after a false `--powered-off` | Loss | [Proof](../core/fence-only-on-proof.md) | A paused host looks dead, and any check of its own precedes its store |
 | Other data in a cache's layout is evicted | Loss | [Proof, and failed](eviction-splits-extracted-archive.md) | Both files come from the same calls. Without layouts, the pool fills |
 | A tree's size after the last unmount | Was wrong | [Marked](unmount-leaves-size-of-linked-file-outdated.md) | `status` says that the size may be outdated. A recount at the unmount takes 9 s for a million files |
