@@ -68,7 +68,56 @@ Afterwards, the loaders have a third of the server's profile, and half of that i
 |---|---|---|
 | Move received pages into the mapping with `mremap` | No read of old blocks, and two wake-ups fewer | Each write and release takes the address space's write lock, which reclaiming readers hold for milliseconds. Each extent is a mapping, of at most 65,530 |
 | Read ahead after a cold write | The same, in a new pool | Wasted reads once the free space is fragmented |
-| Serve clean data with `pread` | No mapped pages to reclaim, and large folios | A second path for page sums and dependent reads. It is the likeliest way to nginx's rate |
+| Serve clean data with `pread` | No mapped pages to reclaim, and large folios | A second path for page sums and dependent reads. It seemed the likeliest way to nginx's rate, but [is not enough](#cold-reads-and-writes) |
+
+## The starved checkpoint
+
+The assumption so far was that the cold pages limit the rate. A control refuted it: 1 GiB of data gave 5,104 operations/s under a limit of 300 MiB, and 5,211 under one of 4,000 MiB, without any disk read (one run each, on a loaded machine).
+**With 20% publishes, the write path is the limit.** Timers showed that the log was full for up to 21% of the time, while the checkpoint waited for `flush_mutex_`.
+The flusher locked that again right after each group, so the checkpoint kept waiting long after its own group was durable.
+
+Since 24d7ff87 a caller waits for its position, on a condition variable. In three alternating runs, the time with a full log fell from 12%, 3% and 15% to 0%.
+The commit and its parent then alternated on a quiet machine, with 8 GiB under 1 GiB, for 5 s:
+
+| | b1c205a6 | 24d7ff87 |
+|---|--:|--:|
+| Operations/s | 6,342, 6,202, 6,348 | 7,675, 8,337, 7,273 |
+| Hit p99, ms | 15.2, 14.3, 15.2 | 11.4, 10.7, 12.5 |
+| Miss p99, ms | 6.4, 5.5, 4.5 | 4.7, 4.4, 5.2 |
+| Publish p99, ms | 25.4, 22.8, 23.6 | 18.9, 18.1, 18.6 |
+
+That machine lacked nginx and was quieter than the one under [Results](#results), so only these two columns compare. No test fails without the change, since the starvation needs the scheduler's cooperation.
+
+## Cold reads and writes
+
+[The prototypes](durable-cold-paths.patch) apply to 24d7ff87. Each ran three times in rotation, with the change above, and with 1 GiB under 300 MiB for 4 s.
+The machine was loaded, so the rates are noisy. CPU time and bytes are the server's, for each operation. Hits are 52 kB of an average operation, and publishes 21 kB.
+
+| Change | Operations/s | CPU, µs | Read from the disk, kB | Verdict |
+|---|--:|--:|--:|---|
+| None | 4,717, 3,182, 4,670 | 430, 377, 482 | 20, 23, 28 | |
+| No `MADV_RANDOM` (`normal`) | 4,509, 3,264, 3,660 | 464, 400, 521 | 33, 29, 26 | Worse |
+| `MADV_WILLNEED` in steps of 2 MiB (`large`) | 4,672, 3,783, 4,160 | 400, 399, 448 | 21, 22, 23 | No gain |
+| 8 loaders in place of 64 (`few`) | 3,890, 3,504, 4,600 | 428, 442, 406 | 24, 22, 21 | No gain |
+| A checkpoint drops its pages from the page cache (`drop`) | 4,098, 3,872, 4,834 | 343, 443, 392 | 30, 31, 31 | More reads |
+| A cold write maps anonymous pages, without a read (`anon`) | 4,224, 2,878, 4,628 | 438, 415, 436 | 21, 23, 21 | No gain, and unsafe. Private copies took five times as long |
+| `pread` of clean data (`pread`) | 5,289, 3,563, 5,121 | 330, 358, 429 | 28, 25, 32 | 11% faster. Not worth a second read path yet |
+| The waiters for a flush have their own mutex (not in the patch) | 3,281, 3,791, 4,996 | 375, 442, 436 | 25, 25, 23 | The changes wait longer for the log's mutex instead |
+| nginx | 11,084, 12,826, 15,006 | 146, 136, 132 | 16, 15, 15 | |
+
+| Only hits, for 3 s | Hits/s | CPU, µs | Of that in loaders | Read from the disk, kB |
+|---|--:|--:|--:|--:|
+| No change | 3,873, 4,712, 8,548 | 372, 358, 332 | 179, 177, 168 | 55, 54, 44 |
+| No `MADV_RANDOM` | 3,570, 5,238, 7,866 | 370, 358, 487 | 198, 198, 324 | 47, 43, 71 |
+| `pread` | 4,032, 5,125, 14,580 | 319, 304, 208 | 101, 101, 78 | 47, 47, 38 |
+| nginx | 13,773, 15,716, 21,888 | 150, 159, 149 | | 37, 39, 38 |
+
+- The kernel does ignore references through a mapping with `MADV_RANDOM` (`invalid_folio_referenced_vma` in `mm/rmap.c`), and the mixed load had no active file pages. Without the advice it has some, but each major fault may read around its page (`do_sync_mmap_readahead`), and the reads did not fall.
+- The server reads 1.2 to 1.9 times nginx's bytes, with about half of its page cache, since its anonymous memory counts too. That does not explain a factor of three.
+- In the profile of the mixed load, `madvise` has 26%, reclaim 13%, and the TLB flushes of reclaim 6%. `pread` removes 43% to 54% of the loaders' time for hits.
+- The largest remaining wait is for the log's mutex: on average, 1.4 to 2.7 event loops are blocked on it, with all their connections. Changes hold it for 21% to 34% of the time, and the flusher writes or synchronizes for 63% to 70%.
+
+So the next step is to shorten the changes under that mutex, which copy their data twice and insert each page into a hash set. Large folios and the further round trip of a cold hit were not tried.
 
 ## Memory
 
