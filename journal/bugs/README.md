@@ -21,7 +21,7 @@ The limits of the kernel have [their own proofs](../mount/kernel-limits.md). The
 | A directory's `flock` at the thread limit | Wrong | [Too costly](daemon-at-thread-limit-grants-directory-flock.md) | It takes a thread for each open directory |
 | A removed directory has an internal name | Wrong | [Failed](listing-of-removed-directory-gives-estale.md#an-attempt-to-keep-the-name) | With its former name, up to 55% of the listings of a replaced directory gave ESTALE |
 | A torn copy within one tick | Loss | [Too costly](torn-copy-within-one-tick-is-accepted.md#an-attempt-with-store-counters) | Exact counters cost 15% of a publication, or cap the pool at 90,000 a second |
-| A torn copy of a grown durable replica | Loss | [Open](torn-copy-of-grown-replica-is-recovered.md) | The trailer precedes the added blocks. Moving it changes the format, and was not attempted |
+| A torn copy of a grown durable replica | Was a loss | [Fixed if it counts as restored](torn-copy-of-grown-replica-is-recovered.md) | The recovery verifies the added blocks. A restore in place after a kill is the case of killed and restored replicas below, and its changed blocks give EIO |
 | Both block devices are rolled back | Loss | [Proof](restored-replicas-serve-without-notice.md) | Every byte and inode equals that of an earlier valid start |
 | Durable replicas are killed and restored | Loss | [Proof](restored-durable-primary-overwrites-backup.md#what-remains) | The files have the same bytes and inodes as after a power loss at the time of the copy |
 | A host resumes after a false `--powered-off` | Loss | [Proof](../core/fence-only-on-proof.md) | A paused host looks dead, and any check of its own precedes its store |

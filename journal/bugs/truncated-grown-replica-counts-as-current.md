@@ -20,6 +20,6 @@ A growth extends the file before the memory, and the check loads the two sizes i
 | The replay of the log, and a checkpoint | A write of the last block would have restored the size of a truncated image, with a hole. `write_content()` now refuses to extend the image. A truncation between that check and the write of the last block still leaves a hole, which only the checksums show |
 | The start of a replica, and a further growth | Both already compared the sizes |
 | The checksummed region and the local regions | They already include the added blocks, and omit the trailer |
-| The detection of a torn copy | [Open](torn-copy-of-grown-replica-is-recovered.md) |
+| The detection of a torn copy | [By the page sums](torn-copy-of-grown-replica-is-recovered.md) |
 
 Tests: `GrowthTest.TruncatedFilesAreReplacedWhileTheirServersRun`, which also runs on disks, and `GrownImageTest.WriteDoesNotExtendATruncatedImage`.

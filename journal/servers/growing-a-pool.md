@@ -41,7 +41,7 @@ Hosts load the size words together with the usage words: for `statfs`, for the b
 
 ## What it does not do
 
-- The trailer of a grown file no longer follows every byte that changes. So [a copy that is torn only in the added blocks](../bugs/torn-copy-of-grown-replica-is-recovered.md) counts as restored, and is not refused.
+- The trailer of a grown file no longer follows every byte that changes. So [a copy that is torn only in the added blocks](../bugs/torn-copy-of-grown-replica-is-recovered.md) is refused by its page sums, and only if it counts as restored.
   Leaving a truncation of those blocks to the next read or start was a wrong guess: [it lost a partition](../bugs/truncated-grown-replica-counts-as-current.md), and servers now compare the file's size.
 - The records and the table do not grow. At the maximum size, the default entry limit of a pool in memory suits a mean file size down to about 64 KiB.
 - Servers with `--peer` have no machine request, so nothing reports their free space or grants the lock. The command refuses them.

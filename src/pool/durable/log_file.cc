@@ -40,7 +40,9 @@ Result<void> replay_log(const MappedPool& pool) {
   auto log = make_disk_file(TRY(open_side_file(pool, path, O_DIRECT)), path);
   // A replica rebuilds a missing sums file.
   const bool has_page_sums = access(TRY(get_side_file_path(pool, kSumsSuffix)).c_str(), F_OK) == 0;
-  return recover_image(TRY(attach_pool_files(pool, std::move(log), has_page_sums)));
+  return recover_image(TRY(attach_pool_files(pool, std::move(log), has_page_sums)), [&] {
+    return has_page_sums ? PageSumsFile::check_added_blocks(pool) : Result<void>();
+  });
 }
 
 }  // namespace

@@ -12,8 +12,8 @@
 // 2. The image receives only changes that are in a synchronized group.
 // 3. The image has every change before the stamp of its flag, and none from the stamp of its
 //    trailer on. A sequential copy keeps both properties, except for the second in the blocks that
-//    a growth has added after the trailer. After a power loss, the first one holds for the header's
-//    tail, which is at most that stamp.
+//    a growth has added after the trailer, for which see PageSumsFile::check_added_blocks(). After
+//    a power loss, the first one holds for the header's tail, which is at most that stamp.
 #pragma once
 
 #include <array>

@@ -52,7 +52,8 @@ Result<void> replay_group(const DurableFiles& files, std::span<const std::byte> 
 
 }  // namespace
 
-Result<void> recover_image(const DurableFiles& files) {
+Result<void> recover_image(const DurableFiles& files,
+                           const std::function<Result<void>()>& check_content) {
   const Word flag = TRY(files.read_flag());
   const LogHeader header = TRY(files.read_header(flag.tag));
   // A killed server may have left its last group in the drive's cache (invariant 2).
@@ -80,6 +81,7 @@ Result<void> recover_image(const DurableFiles& files) {
 
   TRY(files.write_trailer(end_position));
   for (const std::span<const std::byte> group : groups) TRY(replay_group(files, group));
+  if (check_content) TRY(check_content());
   return files.detach_log(end_position);
 }
 

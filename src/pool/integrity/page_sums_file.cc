@@ -5,10 +5,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "pool/durable/disk_file.h"
 #include "pool/integrity/content_checksum.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/integrity/replica_record.h"
+#include "pool/integrity/word_sum.h"
 #include "pool/mapped/side_file.h"
+#include "pool/member_label.h"
 
 namespace poolfs {
 namespace {
@@ -43,7 +46,54 @@ Result<uint64_t> load_file_id(const MappedPool& replica) {
          replica.get_memory().load_word(kTrailerReferenceOffset).value_or(Word{}).tag;
 }
 
+// `sums` has the layout of the ContentChecksum's storage. See its invariant 6.
+Result<void> compare_added_pages(DiskFile& image, DiskFile& sums, uint64_t initial_size,
+                                 uint64_t size) {
+  constexpr uint64_t kPageSize = ContentChecksum::kDefaultPageSize;
+  static constexpr std::array<std::byte, kPageSize> kZeros{};
+  std::array<std::byte, kPageSize> page{};
+  const uint64_t sums_size = TRY(sums.load_size());
+  uint64_t sum_offset = PageSumsFile::kStorageOffset +
+                        ContentChecksum::compute_storage_size(initial_size) * sizeof(uint64_t);
+  for (uint64_t offset = initial_size; offset + kPageSize <= size; offset += kPageSize) {
+    uint64_t expected_sum = 0;  // An unfinished growth may not have extended `sums`.
+    if (sum_offset < sums_size) TRY(sums.read_bytes(sum_offset, get_writable_bytes(expected_sum)));
+    sum_offset += sizeof(expected_sum);
+    TRY(image.read_bytes(offset, page));
+    const PoolOffset address{offset};
+    if (compute_sum(address, page) - compute_sum(address, kZeros) != expected_sum) {
+      return make_error(EUCLEAN, "its log is older than the file, or the block at {} is damaged",
+                        offset);
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<void> PageSumsFile::check_added_blocks(const MappedPool& replica) {
+  MemberLabel label;
+  replica.get_memory().try_read(kMemberLabelOffset, get_writable_bytes(label));
+  const uint64_t initial_size = label.get_file_size();
+  const ReplicaRecord record = load_replica_record(replica.get_memory());
+  if (!label.is_valid() || replica.get_size() <= initial_size || !record.is_complete() ||
+      record.state == FileState::kUnreplicated) {
+    return {};
+  }
+  const std::string path = TRY(get_side_file_path(replica, kSumsSuffix));
+  const auto sums = make_disk_file(TRY(open_side_file(replica, path, 0)), path);
+  std::array<uint64_t, kHeaderCount> header{};
+  if (TRY(sums->load_size()) >= sizeof(header))
+    TRY(sums->read_bytes(0, get_writable_bytes(header)));
+  // A new sums file may have no sums yet. The server then verifies the whole replica.
+  if (header[kStartTime] == kAbsentStartTime) return {};
+  if (TRY(load_file_id(replica)) == header[kFileId] &&
+      has_matching_header(replica, header, TRY(get_side_file_path(replica, "start")))) {
+    return {};
+  }
+  return compare_added_pages(*make_disk_file(TRY(replica.reopen_file()), replica.get_location()),
+                             *sums, initial_size, replica.get_size());
+}
 
 Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& replica,
                                                               bool is_expected) {
@@ -71,7 +121,8 @@ Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& 
     return sums;
   }
   const bool is_same_file = TRY(load_file_id(replica)) == sums->mapping_[kFileId];
-  sums->is_replica_restored_ = !is_same_file || !sums->has_matching_header();
+  sums->is_replica_restored_ =
+      !is_same_file || !has_matching_header(replica, sums->mapping_, sums->start_path_);
   // The generation of an overwritten file will reach the recorded one. Another file leaves the
   // header unchanged, so that the original can be moved back.
   if (is_same_file && sums->is_replica_restored_) start_time = kRestoredStartTime;
@@ -94,10 +145,11 @@ Result<void> PageSumsFile::extend_file(uint64_t replica_size) const {
 
 PageSumsFile::~PageSumsFile() { munmap(mapping_.data(), mapping_.size_bytes()); }
 
-bool PageSumsFile::has_matching_header() const {
-  return (load_birth_time(start_path_) == mapping_[kStartTime] ||
-          load_birth_time(get_second_start_path()) == mapping_[kStartTime]) &&
-         load_dirty_generation(replica_) >= mapping_[kGeneration];
+bool PageSumsFile::has_matching_header(const MappedPool& replica, std::span<const uint64_t> header,
+                                       const std::string& start_path) {
+  return (load_birth_time(start_path) == header[kStartTime] ||
+          load_birth_time(start_path + kSecondStartSuffix) == header[kStartTime]) &&
+         load_dirty_generation(replica) >= header[kGeneration];
 }
 
 Result<void> PageSumsFile::create_start_file(const std::string& path) {

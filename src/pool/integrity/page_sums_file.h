@@ -23,6 +23,9 @@ class PageSumsFile {
   // stored to it yet. `is_expected` says that an earlier server has had a sums file.
   static Result<std::unique_ptr<PageSumsFile>> open_file(const MappedPool& replica,
                                                          bool is_expected);
+  // For a replica whose log has been replayed. If it has grown and counts as restored, reads the
+  // blocks after its trailer, and fails with EUCLEAN unless each has its expected sum.
+  static Result<void> check_added_blocks(const MappedPool& replica);
 
   PageSumsFile(const MappedPool& replica, std::span<uint64_t> mapping, std::string start_path,
                FileDescriptor file)
@@ -55,10 +58,12 @@ class PageSumsFile {
  private:
   enum HeaderIndex : size_t { kStartTime, kFileId, kGeneration, kHeaderCount };
   static_assert(kStorageOffset == kHeaderCount * sizeof(uint64_t));
+  static constexpr char kSecondStartSuffix = '2';
 
   static size_t compute_file_size(const MappedPool& replica, uint64_t replica_size);
-  std::string get_second_start_path() const { return start_path_ + "2"; }
-  bool has_matching_header() const;
+  std::string get_second_start_path() const { return start_path_ + kSecondStartSuffix; }
+  static bool has_matching_header(const MappedPool& replica, std::span<const uint64_t> header,
+                                  const std::string& start_path);
   // Also sets `confirmed_header_`.
   Result<void> create_start_file(const std::string& path);
   Result<void> replace_start_file_durably();
