@@ -17,6 +17,7 @@ namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kPollPeriod{50};
+constexpr std::chrono::seconds kPrimaryTimeout{5};
 // The machines also pass the table on, so one that does not answer need not delay a move.
 constexpr std::chrono::milliseconds kPublicationGracePeriod{100};
 // A replica needs further space for its sums file.
@@ -147,6 +148,22 @@ Result<std::map<std::string, uint64_t>> count_planned_moves(MachineTable table,
     }
   }
   return move_counts;
+}
+
+// A partition has no primary for a moment during each handover or failover.
+Result<std::vector<MemberReport>> wait_for_primaries(const MachineTable& table,
+                                                     const TokenKey& key) {
+  for (const auto deadline = std::chrono::steady_clock::now() + kPrimaryTimeout;;) {
+    const bool is_last_poll = std::chrono::steady_clock::now() >= deadline;
+    std::vector<MemberReport> members = fetch_member_reports({table.list_members()}, key);
+    const auto member = std::ranges::find(members, nullptr, &MemberReport::find_primary);
+    if (member == members.end()) return members;
+    if (is_last_poll) {
+      return make_error(EHOSTDOWN, "partition {} has no primary; `poolfs status` shows each server",
+                        member - members.begin());
+    }
+    std::this_thread::sleep_for(kPollPeriod);
+  }
 }
 
 // Returns the space that the files of one replica take.
@@ -342,12 +359,7 @@ class MachineChanger {
 Result<std::vector<MemberReport>> fetch_serving_members(const MachineTable& table,
                                                         const TokenKey& key, uint32_t level,
                                                         std::string_view purpose) {
-  std::vector<MemberReport> members = fetch_member_reports({table.list_members()}, key);
-  for (size_t index = 0; index < members.size(); ++index) {
-    if (members[index].find_primary() != nullptr) continue;
-    return make_error(EHOSTDOWN, "partition {} has no primary; `poolfs status` shows each server",
-                      index);
-  }
+  std::vector<MemberReport> members = TRY(wait_for_primaries(table, key));
   const uint64_t active_level = members.front().find_primary()->active_level;
   if (active_level >= level) return members;
   return make_error(
@@ -393,7 +405,15 @@ Result<MachineTable> change_machines(const PoolUrl& url, const TokenKey& key, Ma
       return make_error(EINVAL, "{}: is both added and removed", machine);
   }
   TRY(check_change(table, key, change));
-  return MachineChanger(std::move(table), key, change, observer).run_moves();
+  table = TRY(MachineChanger(std::move(table), key, change, observer).run_moves());
+  for (const std::string& machine : change.added_machines) {
+    if (std::ranges::count(table.list_machines(), machine) != 0) continue;
+    observer.report_step(fmt::format(
+        "{} has no replica, since no removed machine had one left for it; repeat any interrupted "
+        "removal with `--add {}`",
+        machine, machine));
+  }
+  return table;
 }
 
 }  // namespace poolfs
