@@ -71,3 +71,24 @@ The same method, with a pool of 4 GiB. 19255a7 stripes its four servers, and 8f0
 The mounts rename between partitions in three of four publishes. Their p99 is at most the earlier one with two copies, and 4% and 9% higher at the median with one.
 A rename between partitions still waits for its cleanup, which is one of about 14 round trips of such a publish. I did not move that to the background.
 A thread for it would race the caller's next request, which then meets the write intents and pays more than it saved. It needs a connection that can send a batch without waiting for its reply.
+
+## The final code
+
+`bench/compare` ran its default cases at 21cce4b7, after growth, the record headroom and the fixes for overload. [Performance](../../docs/reference/performance.md) has the figures. These are the ratios of the rates to 19255a7 in the same round:
+
+| | At 30b2d307, median | At 21cce4b7 |
+|---|--:|--:|
+| Mapped, mount | 0.97 | 1.01, 1.06, 0.99 |
+| Mapped, HTTP | 0.92 | 0.93, 0.91, 0.93 |
+| One server, mount | 1.00 | 1.05, 1.03, 0.97 |
+| One server, HTTP | 1.04 | 1.09, 1.04, 1.02 |
+| Two copies, mount | 0.95 | 0.86, 0.89, 0.79 |
+| Two copies, HTTP | 1.21 | 1.17, 1.42, 1.20 |
+| The same, saturated | 1.38 | 1.19, 1.75, 0.96 |
+| The same, a build's p99, where lower is better | 1.2 | 1.20, 1.15, 1.53 |
+
+The second machine was noisier: nginx had 26,000 operations/s, against 36,300. The mount with two copies is the one row that may have become slower. It has the most round trips, so it also suffers most from late wake-ups, and I cannot tell the two apart.
+The changes between the two commits were not timed one by one.
+
+On a third, quiet machine, the mapped mount had 0.94, 0.99 and 0.89 of the rate of cbeb12d, and 0.94, 0.92 and 0.92 with io_uring. Over TCP it had 1.04, 1.04 and 1.19.
+Since 19255a7 is level with this code, its 0.73 of cbeb12d does not hold on this machine. So the higher ratio is no gain of this version.

@@ -16,7 +16,7 @@ The column of 19255a7 is from when the targets were set, on other machines, so c
 | Memory server, hit p99 and publish p99 | 0.38 to 0.47 | 0.8 | **0.50; 0.40 and 0.48; 0.58** | [Below](#profiles), of CPU time only | [Below](#rooflines) | One round trip for a publish, and the event loop |
 | A remote host's CPU time, to its roofline | 5 to 5.8 | 2.5 | **About 7**, or 3 to 4 after scaling the roofline to this machine | [The kernel 34%, eviction 10%](../servers/word-cache.md#what-limits-it-now) | [Below](#rooflines) | [The cache of words](../servers/word-cache.md), repeated reads, [bounded connections](../servers/bounded-connections.md) |
 | Two copies to one: throughput; p99 | 0.48; 3.5 | 0.8; 1.3 | **0.42; 2.9** for an upload, 1.4 for a read | [The kernel 41%, page sums 14%](two-copies-cpu-time.md#profile) | [2.4 times the segments](two-copies-cpu-time.md#method) | [Critical sections](../servers/replica-critical-sections.md), [vector sums and the log's wake-up](two-copies-cpu-time.md#changes), [a busy primary](../servers/busy-primary.md) |
-| Default mapped mount, to cbeb12d: `/dev/fuse`; io_uring | 0.73; 0.80 | 1.25 | **0.77**; 1.28, which is [not trustworthy](#a-disturbed-run) | [`/dev/fuse`](../mount/device-loop.md#profile-and-roofline), [io_uring](mount-speed.md#roofline) | [1.0 to 1.2 times cbeb12d](../mount/device-loop.md#profile-and-roofline); [FLUSH](../mount/mount-request-counts.md) adds 11% to the requests | [Twelve, of which three were kept](../mount/device-loop.md). None for io_uring in this version |
+| Default mapped mount, to cbeb12d: `/dev/fuse`; io_uring | 0.73; 0.80 | 1.25 | **0.94; 0.92** at [21cce4b7](cost-of-version-1.3.md#the-final-code) | [`/dev/fuse`](../mount/device-loop.md#profile-and-roofline), [io_uring](mount-speed.md#roofline) | [1.0 to 1.2 times cbeb12d](../mount/device-loop.md#profile-and-roofline); [FLUSH](../mount/mount-request-counts.md) adds 11% to the requests | [Twelve, of which three were kept](../mount/device-loop.md). None for io_uring in this version |
 | Default mount over TCP, to MooseFS | About 1 | 2 | **0.97** | [The device 30%, sockets 26%](../mount/device-loop.md#profile-and-roofline) | 7 requests and 6 round trips for each operation (the same page) | [Polling, fewer readers, spinning](../mount/device-loop.md) |
 | PUT; GET of 35 MB at 0.4 ms, to nginx | 0.43; 0.62 | 1 | **0.66; 0.72** in [a disturbed run](#a-disturbed-run), and 0.82 to 0.90; 0.90 to 1.07 earlier | [A trace of a PUT's batches](../cache/pipelined-uploads.md#why-a-put-misses-nginxs-rate) | 0.84 for a PUT (the same page) | [Pipelined parts, and an earlier read-ahead](../cache/pipelined-uploads.md) |
 | A build's time in the cache with two copies, p99, to nginx | 13 to 37 on a similar load, and 2.8 on this one | 1.5 | **3.2**. One copy has 1.6, and a mapped pool 0.86 | [Below](#profiles) | [Below](#whole-builds) | Those of two copies. None was aimed at this load |
@@ -63,7 +63,7 @@ The cases with cbeb12d, `link`, `peak` and `faults` ran on a machine whose CPUs 
 | GET | 0.68, 0.72, 0.76 |
 
 The ratio of io_uring is above its target, but I do not count that. The median publish was 13 to 22% slower than at cbeb12d, so the gain comes from the stalls. On an idle machine, the mount has 0.97 of
-the rate of 19255a7 over `/dev/fuse` and 0.99 over io_uring. With that version's 0.73 and 0.80, that gives **0.71 and 0.79 of cbeb12d**.
+the rate of 19255a7 over `/dev/fuse` and 0.99 over io_uring. With that version's 0.73 and 0.80, that gives 0.71 and 0.79 of cbeb12d. [A later run](cost-of-version-1.3.md#the-final-code) on a quiet machine showed that this product was wrong too.
 
 ### Profiles
 

@@ -70,3 +70,8 @@ so the daemon's thread may only have run late. A better probe would not prevent 
 - The first two runs, which are not counted, reported hundreds of stale reads. The recorder had kept a descriptor of the empty mount point while a mount restarted. Those "reads" took 20 µs.
 - One falsification changed nothing when it selected a name with a single write.
 - The checker rejected a correct refusal of a large upload, while the tree with a budget kept the pool nearly full.
+
+## The repetition
+
+The ETIMEDOUT and ESTALE had [one cause](../bugs/paused-partition-fails-listing.md), which is fixed. A second independent test ran the same driver twice on f5dca00a, and all four runs passed, two in memory and two durable.
+It also completed 102 changes of machines and growths under verified load, with one machine killed in each, without a client's error. Two more stopped at [an ignored machine](../bugs/machine-command-refuses-during-handover.md#an-added-machine-was-ignored-without-a-message).
