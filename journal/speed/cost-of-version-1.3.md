@@ -87,7 +87,8 @@ A thread for it would race the caller's next request, which then meets the write
 | The same, saturated | 1.38 | 1.19, 1.75, 0.96 |
 | The same, a build's p99, where lower is better | 1.2 | 1.20, 1.15, 1.53 |
 
-The second machine was noisier: nginx had 26,000 operations/s, against 36,300. The mount with two copies is the one row that may have become slower. It has the most round trips, so it also suffers most from late wake-ups, and I cannot tell the two apart.
+The second machine was noisier: nginx had 26,000 operations/s, against 36,300. I suspected that the mount with two copies had become slower.
+But in four alternating runs on one machine, 21cce4b7 had 0.99 of the rate of 30b2d307 there (2,406 to 2,496 against 2,355 to 2,746), and 0.95 over HTTP, also within the earlier commit's range.
 The changes between the two commits were not timed one by one.
 
 On a third, quiet machine, the mapped mount had 0.94, 0.99 and 0.89 of the rate of cbeb12d, and 0.94, 0.92 and 0.92 with io_uring. Over TCP it had 1.04, 1.04 and 1.19.
