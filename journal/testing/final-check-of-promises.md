@@ -75,3 +75,5 @@ so the daemon's thread may only have run late. A better probe would not prevent 
 
 The ETIMEDOUT and ESTALE had [one cause](../bugs/paused-partition-fails-listing.md), which is fixed. A second independent test ran the same driver twice on f5dca00a, and all four runs passed, two in memory and two durable.
 It also completed 102 changes of machines and growths under verified load, with one machine killed in each, without a client's error. Two more stopped at [an ignored machine](../bugs/machine-command-refuses-during-handover.md#an-added-machine-was-ignored-without-a-message).
+
+After the last fix, the unchanged driver ran once more on 21cce4b7. Both modes passed, with 31,088 and 27,861 recorded writes and reads, and no call of a healthy host took a second.
