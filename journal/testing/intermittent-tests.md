@@ -142,3 +142,11 @@ About 10,000 tests and scripts ran so, confined to 10 cores.
 ## A port of a killed process
 
 `conda/bazel-grpc` failed once at a load of 100. It restarted a gateway as soon as `kill -KILL` had returned, and the old process still had the port. The script now waits for that process's exit.
+
+## A crash inside ThreadSanitizer
+
+A daemon of `DaemonWaitTest.SigkillEndsAPausedDaemon` crashed once inside the runtime, in the relay thread's `eventfd_read`. The runtime assumes one descriptor table. It keeps an allocated object for each eventfd,
+and frees it when a thread with a table of its own opens or closes the same number. The stack fits a read during that free, but I did not reproduce it.
+
+`io_sync=2` would avoid the object, but makes all I/O order all threads, which hides most races. The relay now creates its eventfd by the system call, which the runtime does not intercept. Its data is guarded by a mutex,
+so the sanitizer needs no order from the descriptor. Other eventfds, pipes and epoll instances keep their objects, so the same crash remains possible there.

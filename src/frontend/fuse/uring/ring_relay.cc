@@ -1,12 +1,16 @@
 #include "frontend/fuse/uring/ring_relay.h"
 
 #include <sys/eventfd.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 namespace poolfs::fuse {
 
 Result<std::unique_ptr<RingRelay>> RingRelay::create(int device, RequestSink sink) {
   std::unique_ptr<Ring> ring = TRY(Ring::create(device));
-  FileDescriptor event(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  // For eventfd(), ThreadSanitizer allocates an object. It frees that, even during a read, when an
+  // UnsharedFilesThread reuses the descriptor's number.
+  FileDescriptor event(static_cast<int>(syscall(SYS_eventfd2, 0, EFD_CLOEXEC | EFD_NONBLOCK)));
   if (!event.is_valid()) return make_system_error("eventfd");
   return std::unique_ptr<RingRelay>(
       new RingRelay(std::move(ring), std::move(event), std::move(sink)));
