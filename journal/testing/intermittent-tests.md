@@ -150,3 +150,8 @@ and frees it when a thread with a table of its own opens or closes the same numb
 
 `io_sync=2` would avoid the object, but makes all I/O order all threads, which hides most races. The relay now creates its eventfd by the system call, which the runtime does not intercept. Its data is guarded by a mutex,
 so the sanitizer needs no order from the descriptor. Other eventfds, pipes and epoll instances keep their objects, so the same crash remains possible there.
+
+## A refusal that needed a round of the evictor
+
+`GrpcTest.FullPoolIsResourceExhaustedForABlobWithinTheBudget` once stored its blob. It left 24 MiB free for a blob of 18, and so relied on the lower limit that an evictor publishes in the background once the pool is 90% full.
+Before that round, success is the right answer. The test now leaves 16 MiB, so the blob is refused in either order, with the same assertions. It passed 150 of 150 runs. The order was inferred from the code, and not forced.

@@ -80,10 +80,11 @@ TEST_F(GrpcFixture, UploadsSurviveAPauseOfTheServer) {
 TEST_F(GrpcTest, FullPoolIsResourceExhaustedForABlobWithinTheBudget) {
   REQUIRE(other_.make_directory("limited", 0777));
   REQUIRE(other_.create_cache_tree("limited", {.max_size = 40 << 20}));
+  // It exceeds the free space, since the gateway may not have lowered the tree's limit yet.
   const std::string blob(18 << 20, 'b');
   const Usage blocks = REQUIRE(other_->get_space_usage({})).data_blocks;
   REQUIRE(other_.write_file(
-      "filler", std::string((blocks.capacity - blocks.used) * kBlockSize - (24 << 20), 'f')));
+      "filler", std::string((blocks.capacity - blocks.used) * kBlockSize - (16 << 20), 'f')));
   const auto reply = client_->write_blob(blob, "limited");
   EXPECT_EQ(reply.code, StatusCode::kResourceExhausted) << reply.message;
   EXPECT_EQ(client_->write_blob(std::string(21 << 20, 'b'), "limited").code,
