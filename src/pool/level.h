@@ -6,7 +6,7 @@
 
 namespace poolfs {
 
-inline constexpr uint32_t kHighestLevel = 1;
+inline constexpr uint32_t kHighestLevel = 2;
 // The most that a host record can name.
 inline constexpr uint32_t kMaxLevel = UINT8_MAX;
 
