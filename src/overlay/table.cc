@@ -71,7 +71,11 @@ Result<void> read_slot(Transaction& txn, SlotIndex slot, uint64_t value, TableEn
   entry.position = get_slot_position(value);
   entry.reference = RecordReference(value);
   entry.record = TRY(txn.copy_record(txn.get_layout().get_slot(slot), entry.reference));
-  return verify_record(txn.get_layout(), entry.record);
+  Result<void> result = verify_record(txn.get_layout(), entry.record);
+  // Some callers replace or skip a damaged record, so run_transaction() would not see the error.
+  if (!result && txn.get_connection().begin_page_repair()) [[unlikely]]
+    return request_retry(RetryReason::kConflict);
+  return result;
 }
 
 Result<bool> match_slot(Transaction& txn, const EntryKey& key, SlotIndex slot, TableEntry& entry) {

@@ -2,6 +2,7 @@
 
 #include "format/superblock.h"
 #include "poolfs/abort_scope.h"
+#include "session/page_loads.h"
 
 namespace poolfs {
 namespace {
@@ -47,6 +48,7 @@ PoolContext::PoolContext(const PoolContext& origin, HostIndex host_index, uint64
       identity(origin.identity),
       abandoned_writes(origin.abandoned_writes),
       added_block_counts(origin.added_block_counts),
+      requires_verified_reads(origin.requires_verified_reads),
       abort_source(origin.abort_source) {}
 
 bool PoolContext::confirm_membership(const Word& word) {
@@ -114,6 +116,49 @@ Result<size_t> ReconnectingConnection::send_batch(std::span<PoolOperation> batch
     }
   }
   return result;
+}
+
+bool ReconnectingConnection::begin_page_repair() {
+  if (!is_remote() || pool_context_.requires_verified_reads ||
+      page_repair_ != PageRepair::kInactive) {
+    return false;
+  }
+  page_repair_ = PageRepair::kActive;
+  return true;
+}
+
+// Nothing reconnects between the loads and `batch`, so they reach the same run of the same primary.
+Result<size_t> ReconnectingConnection::send_verified_batch(std::span<PoolOperation> batch,
+                                                           const std::stop_token* stop_token,
+                                                           PartitionSet partitions) {
+  if (!is_remote() || !(is_repairing_pages() || pool_context_.requires_verified_reads)) [[likely]]
+    return send_batch(batch, stop_token, partitions);
+  Word word;
+  std::vector<PoolOperation> loads = make_page_loads(batch, word);
+  for (std::span<PoolOperation> rest = loads; !rest.empty();) {
+    const size_t count = std::min(rest.size(), kMaxBatchOperations);
+    auto result = send_batch(rest.first(count), stop_token, partitions);
+    // The page may also hold intact records, which the caller can still read unverified.
+    if (is_corruption(result) && is_repairing_pages()) {
+      page_repair_ = PageRepair::kFailed;
+      return request_retry(RetryReason::kConnectionBroken, std::move(result.error().message));
+    }
+    TRY(std::move(result));
+    rest = rest.subspan(count);
+  }
+  auto result = send_batch(batch, stop_token, partitions);
+  for (PoolOperation& operation : batch) {
+    if (operation.is_dependent()) operation.set_resolved_range({});
+  }
+  return result;
+}
+
+// A sole primary also refuses a page that its stopped partner may have intact.
+Result<size_t> ReconnectingConnection::convert_refusal(Result<size_t> result) const {
+  if (!is_corruption(result) || !pool_context_.requires_verified_reads) [[likely]]
+    return result;
+  return make_error(EAGAIN, "{}; repeat this command once the pool is redundant",
+                    result.error().message);
 }
 
 Result<void> ReconnectingConnection::revoke_with_retries(uint64_t incarnation) {
@@ -202,14 +247,14 @@ Result<size_t> ReconnectingConnection::execute(std::span<PoolOperation> batch) {
   const PartitionSet partitions = get_layout().find_partitions(batch);
   const auto watch = watch_batch(partitions);
   if (!is_ready(partitions)) TRY(ensure_ready(partitions));
-  return send_batch(batch, stop_token_, partitions);
+  return convert_refusal(send_verified_batch(batch, stop_token_, partitions));
 }
 
 Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> batch) {
   const PartitionSet partitions = get_layout().find_partitions(batch);
   const auto watch = watch_batch(partitions);
   if (!is_ready(partitions)) TRY(ensure_ready(partitions));
-  auto result = send_batch(batch, nullptr, partitions);
+  auto result = send_verified_batch(batch, nullptr, partitions);
   // A remote pool validates the ranges and the size of a request before it sends any part.
   if (result || (is_remote() && partitions.size() <= 1 &&
                  (result.error().code == EFAULT || result.error().code == E2BIG))) {
@@ -219,7 +264,7 @@ Result<size_t> ReconnectingConnection::execute_writes(std::span<PoolOperation> b
   const Result<void> reconnection = is_broken(result) || is_corruption(result)
                                         ? ensure_connected(nullptr, partitions)
                                         : tl::make_unexpected(result.error());
-  if (reconnection) return result;
+  if (reconnection) return convert_refusal(std::move(result));
   if (is_remote()) abandon_connection(partitions);
   const bool is_unreachable = reconnection.error().code == ETIMEDOUT;
   // After ETIMEDOUT the server may become reachable again, and the deferred task then resolves the

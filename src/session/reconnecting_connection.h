@@ -9,6 +9,8 @@
 //    intent. Otherwise the network or a helper could commit it after a later call.
 // 5. On a partitioned pool, 1 and 2 apply to each partition separately, with its copy of the host
 //    record. A batch waits only for the partitions that it accesses.
+// 6. While reads are verified, the primary that serves a read has just verified and repaired its
+//    pages, and every dependent operation counts as skipped.
 //
 // ETIMEDOUT means that the timeout or an abort has ended a wait for the server.
 #pragma once
@@ -66,6 +68,9 @@ struct PoolContext {
   // By partition. They only rise, and all incarnations share them.
   using BlockCounts = std::array<std::atomic<uint64_t>, kMaxPartitionCount>;
   const std::shared_ptr<BlockCounts> added_block_counts = std::make_shared<BlockCounts>();
+  // For a tool that removes what it finds damaged. All reads are verified, and a page that the
+  // primary cannot repair gives EAGAIN instead of a corruption error. Set before any connection.
+  bool requires_verified_reads = false;
   std::atomic<bool> is_fenced = false;
   // Set by an operation that has found the host record expired and renews the lease itself. The
   // heartbeat would then see a live record, and miss that reclaimers may have ignored the hazard
@@ -81,7 +86,24 @@ Result<std::unique_ptr<PoolContext>> attach_pool(std::shared_ptr<Pool> pool,
 
 // Used by one thread at a time.
 class ReconnectingConnection final : public PoolReader {
+  // kFailed: the primary has refused a page, of which no running replica has an intact copy.
+  enum class PageRepair : uint8_t { kInactive, kActive, kFailed };
+
  public:
+  // Its destructor undoes any begin_page_repair() since its constructor.
+  class PageRepairScope {
+   public:
+    explicit PageRepairScope(ReconnectingConnection& connection)
+        : state_(connection.page_repair_), initial_state_(state_) {}
+    PageRepairScope(const PageRepairScope&) = delete;
+    PageRepairScope& operator=(const PageRepairScope&) = delete;
+    ~PageRepairScope() { state_ = initial_state_; }
+
+   private:
+    PageRepair& state_;
+    const PageRepair initial_state_;
+  };
+
   explicit ReconnectingConnection(PoolContext& pool_context);
 
   PoolContext& get_pool_context() const { return pool_context_; }
@@ -110,6 +132,18 @@ class ReconnectingConnection final : public PoolReader {
     const bool was_recovering = std::exchange(is_recovering_, true);
     Result<void> result = function();
     is_recovering_ = was_recovering;
+    return result;
+  }
+  // After a corruption error, within a PageRepairScope. Returns true if reads are verified from now
+  // on, so that the caller must repeat them. Only then does the error show that data is lost.
+  bool begin_page_repair();
+  // True if the caller must not use bytes that it has read earlier.
+  bool is_repairing_pages() const { return page_repair_ == PageRepair::kActive; }
+  // Calls `function`, which only reads, and repeats it once after a corruption error.
+  auto run_with_page_repair(const auto& function) {
+    const PageRepairScope scope(*this);
+    auto result = function();
+    if (is_corruption(result) && begin_page_repair()) result = function();
     return result;
   }
   // Reads the superblock, and fails with EIO if it belongs to another pool.
@@ -164,6 +198,10 @@ class ReconnectingConnection final : public PoolReader {
   Result<void> confirm_membership(const std::stop_token* stop_token, PartitionSet partitions);
   Result<size_t> send_batch(std::span<PoolOperation> batch, const std::stop_token* stop_token,
                             PartitionSet partitions);
+  // Like send_batch(), and keeps invariant 6.
+  Result<size_t> send_verified_batch(std::span<PoolOperation> batch,
+                                     const std::stop_token* stop_token, PartitionSet partitions);
+  Result<size_t> convert_refusal(Result<size_t> result) const;
   StallDetector::Watch watch_batch(PartitionSet partitions) const {
     return get_layout().is_partitioned() ? pool_context_.stall_detector.watch_batch(partitions)
                                          : nullptr;
@@ -178,6 +216,7 @@ class ReconnectingConnection final : public PoolReader {
   const PoolMemory* memory_;
   PartitionSet connected_partitions_;
   bool is_recovering_ = false;
+  PageRepair page_repair_ = PageRepair::kInactive;
   PartitionIndex refreshed_partition_{};
   std::stop_token abort_token_;
   std::stop_source wait_source_{std::nostopstate};  // Used by run_wait().

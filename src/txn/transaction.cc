@@ -341,7 +341,7 @@ Result<void> Transaction::restrict_validation(std::span<const PoolOffset> guards
 
 std::optional<CachedCopy> Transaction::find_cached_copy(PoolOffset guard, const Word& guard_word,
                                                         PoolOffset offset) const {
-  if (metadata_cache_ == nullptr) return std::nullopt;
+  if (metadata_cache_ == nullptr || connection_.is_repairing_pages()) return std::nullopt;
   auto hint = metadata_cache_->copies.find(offset);
   if (hint && (hint->guard_address != guard || hint->guard != guard_word)) hint.reset();
   return hint;

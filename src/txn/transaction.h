@@ -410,11 +410,13 @@ inline bool is_retryable(const Error& error) {
 }
 
 // Runs `body` until an attempt is free of conflicts. If the body succeeds, its stores commit
-// atomically. If it fails, nothing changes.
+// atomically. If it fails, nothing changes. After a corruption error, it runs again with verified
+// reads.
 template <typename Body>
 auto run_transaction(Transaction& txn, Body&& body) -> decltype(body()) {
   const auto end_operation = [](Transaction* transaction) { transaction->end_operation(); };
   const std::unique_ptr<Transaction, decltype(end_operation)> scope(&txn);
+  const ReconnectingConnection::PageRepairScope page_repair_scope(txn.get_connection());
   for (txn.begin_operation();; TRY(txn.back_off())) {
     txn.begin_attempt();
     auto result = body();
@@ -425,6 +427,7 @@ auto run_transaction(Transaction& txn, Body&& body) -> decltype(body()) {
       return result;
     }
     auto outcome = result ? txn.commit() : txn.validate();
+    if (outcome && is_corruption(result) && txn.get_connection().begin_page_repair()) continue;
     if (outcome) return result;
     if (!is_retryable(outcome.error())) return tl::make_unexpected(std::move(outcome.error()));
   }

@@ -1,6 +1,6 @@
 // `fsck --repair`. A pass of fsck only finds candidates. Each change is an ordinary transaction
 // that checks its own condition, so the pool may be in use, and the repair may be killed at any
-// point.
+// point. Its reads are verified, so it sees only damage that both replicas have.
 #include "admin/admin.h"
 #include "admin/fsck/check_pass.h"
 #include "admin/fsck/correct_records.h"
@@ -61,9 +61,11 @@ class PoolRepair {
  private:
   // Joins the pool at the first change.
   Result<Volume*> join_volume() {
-    if (!joined_)
-      joined_ = TRY(JoinedVolume::join(
-          TRY(attach_pool(pool_context_.pool, pool_context_.environment)), host_options_));
+    if (!joined_) {
+      auto host_context = TRY(attach_pool(pool_context_.pool, pool_context_.environment));
+      host_context->requires_verified_reads = true;
+      joined_ = TRY(JoinedVolume::join(std::move(host_context), host_options_));
+    }
     return &joined_->volume;
   }
 
@@ -179,6 +181,7 @@ class PoolRepair {
 Result<std::vector<std::string>> repair_pool(const std::shared_ptr<Pool>& pool,
                                              Environment& environment) {
   const auto pool_context = TRY(attach_checksummed_pool(pool, environment));
+  pool_context->requires_verified_reads = true;
   return PoolRepair(*pool_context).repair_all();
 }
 

@@ -125,7 +125,7 @@ Result<FsckResult> check_and_accept_pool(const FsckArguments& arguments,
                                          const std::shared_ptr<Pool>& pool) {
   FsckResult result;
   if (arguments.should_repair) {
-    // This comes first, because repair_pool() removes each file that is damaged in a primary.
+    // This comes first, because repair_pool() stops at a damaged page that it has not accepted.
     result.repairs = TRY(run_on_replicas(arguments.pool, *pool, repair_replicas));
     std::ranges::move(TRY(repair_pool(pool)), std::back_inserter(result.repairs));
   }

@@ -17,7 +17,8 @@ bool is_further_copy(const Layout& layout, SlotIndex slot, std::span<const std::
          layout.get_partition(slot) != layout.get_home_partition(key->owner);
 }
 
-// Returns the slots that have changed during the scan, and whose records it has ignored (R3).
+// Returns the slots whose records it has ignored: those that have changed during the scan (R3), and
+// those with a wrong checksum, which a transaction may repair.
 Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
                                             uint64_t first_bucket, uint64_t end_bucket,
                                             const SlotVisitor& visit_record) {
@@ -41,8 +42,8 @@ Result<std::vector<SlotIndex>> scan_buckets(ReconnectingConnection& connection,
   std::vector<SlotIndex> changed_slots;
   for (size_t index = 0; index < slots.size(); ++index) {
     const PoolOperation& comparison = batch[slots.size() + index];
-    if (comparison.observed == comparison.expected) {
-      const auto record = RecordBatch::get_record(batch[index]);
+    const auto record = RecordBatch::get_record(batch[index]);
+    if (comparison.observed == comparison.expected && verify_record(layout, record)) {
       if (!is_further_copy(layout, slots[index], record))
         visit_record(record, get_transaction_id(comparison.expected));
     } else {
@@ -67,7 +68,7 @@ Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind
   const Layout& layout = volume.get_layout();
   const SlotVisitor filter_record = [&](std::span<const std::byte> record, TransactionId id) {
     const Result<EntryKey> key = decode_key(record);
-    if (key && key->kind == kind && verify_record(layout, record)) visit_record(record, id);
+    if (key && key->kind == kind) visit_record(record, id);
   };
   for (uint64_t bucket = first_bucket; bucket < end_bucket; bucket += kBucketsPerScan) {
     const std::vector<SlotIndex> changed_slots =
@@ -76,12 +77,14 @@ Result<void> scan_table_records(Volume& volume, const Caller& caller, RecordKind
         }));
     for (const SlotIndex slot : changed_slots) {
       TransactionId id{};
-      const std::vector<std::byte> record = TRY(volume.run(
+      const auto result = volume.run(
           caller, Access::kRead, [&](Context& context) -> Result<std::vector<std::byte>> {
             const TableEntry entry = TRY(load_entry_at(context.txn, slot));
             id = get_transaction_id(TRY(context.txn.load_original(layout.get_slot(slot))));
             return std::vector(entry.record.begin(), entry.record.end());
-          }));
+          });
+      if (is_corruption(result)) continue;
+      const std::vector<std::byte> record = TRY(result);
       if (!record.empty() && !is_further_copy(layout, slot, record)) filter_record(record, id);
     }
   }

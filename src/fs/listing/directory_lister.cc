@@ -139,8 +139,10 @@ class DirectoryLister {
     return std::make_shared<const SnapshotState>(
         TRY(run_with_connection([&](ReconnectingConnection& connection) {
           if (attempt_count > 1) connection.add_count(Counter::kListingRestarts);
-          return advance_snapshot(connection, directory_, snapshot, snapshot_version, removal_logs,
-                                  retention_time.has_value());
+          return connection.run_with_page_repair([&] {
+            return advance_snapshot(connection, directory_, snapshot, snapshot_version,
+                                    removal_logs, retention_time.has_value());
+          });
         })));
   }
 

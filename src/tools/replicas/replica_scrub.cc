@@ -101,6 +101,13 @@ Result<MemberReport> wait_for_primary(const PoolUrl& url, size_t member_index,
                     member_index, kProgressTimeout.count());
 }
 
+tl::unexpected<Error> make_no_backup_error(size_t member_index) {
+  return make_error(EAGAIN,
+                    "member {} has damaged pages, and no running backup to repair them from; "
+                    "start its second server, and repeat this after the catch-up",
+                    member_index);
+}
+
 // Returns a description of the change, or "".
 Result<std::string> repair_member(const PoolUrl& url, size_t index, const TokenKey& key) {
   const MemberReport member = TRY(wait_for_primary(url, index, key));
@@ -118,17 +125,23 @@ Result<std::string> repair_member(const PoolUrl& url, size_t index, const TokenK
       fmt::format("repaired {} of {} damaged pages of member {} from its other copy",
                   page_count - std::min(remaining_count, page_count), page_count, index);
   if (remaining_count == 0) return change;
-  if (member.find_backup() == nullptr || member.find_primary()->join_log_id != 0) {
-    return make_error(EAGAIN,
-                      "member {} has damaged pages, and no running backup to repair them from; "
-                      "start its second server, and repeat this after the catch-up",
-                      index);
-  }
   const auto primary = std::ranges::find_if(member.replicas, [](const ReplicaReport& replica) {
     return replica.status && replica.status->is_serving();
   });
+  if (primary == member.replicas.end()) return make_no_backup_error(index);
   const ScrubReply totals =
       TRY(scrubs[primary - member.replicas.begin()].scrub_segments(ScrubMode::kAccept));
+  // The counts describe the member only if its primary has had the same backup throughout.
+  const MemberReport current = TRY(wait_for_primary(url, index, key));
+  if (current.find_backup() == nullptr || current.find_primary()->join_log_id != 0)
+    return make_no_backup_error(index);
+  if (current.find_primary()->backup_log_id != primary->status->backup_log_id ||
+      member.find_backup() == nullptr) {
+    return make_error(EAGAIN,
+                      "member {} has damaged pages, and its replicas have changed their roles "
+                      "during the verification; repeat this once the pool is redundant",
+                      index);
+  }
   // The other repairs would take everything that such a page refers to for leaked.
   if (totals.damaged_page_count > totals.accepted_page_count) {
     return make_error(EUCLEAN,
