@@ -11,6 +11,8 @@
 #include <stop_token>
 #include <string>
 
+#include "poolfs/result.h"
+
 namespace poolfs {
 
 // Unique within a pool, and never reused.
@@ -89,6 +91,9 @@ struct Caller {
   bool should_clear_set_id_bits = false;
   // The access token that has admitted the caller, or 0. It takes the place of `uid` in an Origin.
   uint32_t token_id = 0;
+  // Optional. publish_entry() and unlink_entry() call it before each commit, and fail with its
+  // error. After EWOULDBLOCK, they call it with `may_wait`.
+  std::function<Result<void>(bool may_wait)> check_admission{};
 
   uint32_t get_creator_id() const { return token_id != 0 ? token_id : uid; }
 };

@@ -81,6 +81,9 @@ class MountSupport {
   // Passes a pending RevocationRequest to `revoke_token`, unless this host is read-only.
   static Result<void> answer_revocation_request(FileSystem& file_system, const Caller& caller,
                                                 const RevokeToken& revoke_token);
+  // Afterwards, no change of a path from the root commits on any host, unless it has called
+  // Caller::check_admission since the start of this call. Succeeds on a full pool.
+  static Result<void> repeat_admission_checks(FileSystem& file_system, const Caller& caller);
   // True after FileSystem::begin_leave().
   static bool is_leaving(const FileSystem& file_system);
   // Changes FileSystemOptions::is_read_only for later calls.

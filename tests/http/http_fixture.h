@@ -31,11 +31,13 @@ class HttpTest : public FileSystemFixture {
     access_.reset();
   }
 
-  void start_http_server(http::Options options, const AccessOptions& access_options = {}) {
+  void start_http_server(http::Options options, AccessOptions access_options = {}) {
     stop_http_server();
     if (options.listen_address.empty())
       options.listen_address =
           access_options.tls_key_file.empty() ? "http://127.0.0.1:0/" : "https://127.0.0.1:0/";
+    // Otherwise each request would wait for a poll that confirms the absence of a token table.
+    access_options.should_allow_anonymous |= !should_poll_tokens_;
     access_ = REQUIRE(AccessServices::open(access_options));
     http::Listener listener = REQUIRE(http::Listener::open(options, *access_));
     if (should_poll_tokens_) token_poller_ = REQUIRE(access_->start_polling(*host_.operator->()));

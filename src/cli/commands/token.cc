@@ -2,13 +2,11 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include <thread>
-
 #include "admin/request_revocation.h"
 #include "cli/command.h"
 #include "cli/report_output.h"
 #include "common/units.h"
-#include "frontend/access/token_cache.h"
+#include "frontend/access/token_file.h"
 #include "tools/prune/origin_filter.h"
 
 namespace poolfs {
@@ -30,9 +28,6 @@ Result<std::unique_ptr<FileSystem>> join_pool(const TokenArguments& arguments, b
   return FileSystem::join(TRY(open_pool_with_timeout(arguments.pool)),
                           {.is_read_only = is_read_only});
 }
-
-// Afterwards, no listener uses a copy of the token table from before this call.
-void wait_for_listeners() { std::this_thread::sleep_for(TokenCache::kMaxAge); }
 
 // True if `tree` is a directory, or if a PUT can create it.
 bool is_usable_tree(FileSystem& file_system, std::filesystem::path tree) {
@@ -66,7 +61,11 @@ Result<int> run_creation(const TokenArguments& arguments) {
         "this is the pool's first token: every listener now requires a token, unless it has "
         "--allow-anonymous");
   }
-  wait_for_listeners();
+  if (const Result<void> result = wait_for_listeners(*file_system); !result) {
+    return add_error_context(
+        fmt::format("cannot activate the token; revoke {:?}, and create it again", token.name),
+        result.error());
+  }
   fmt::print("{}\n", secret);
   if (std::fflush(stdout) != 0)
     return make_system_error(fmt::format("cannot print the token; revoke {:?}", token.name));
@@ -93,9 +92,9 @@ Result<int> run_revocation(const TokenArguments& arguments) {
   const auto file_system = join_pool(arguments, /*is_read_only=*/false);
   if (!file_system && file_system.error().code != EUSERS)
     return tl::make_unexpected(file_system.error());
-  TRY(file_system ? revoke_token(**file_system, arguments.name)
-                  : revoke_through_listener(arguments));
-  wait_for_listeners();
+  if (!file_system) return revoke_through_listener(arguments).map([] { return kExitSuccess; });
+  TRY(revoke_token(**file_system, arguments.name));
+  TRY(wait_for_listeners(**file_system));
   return kExitSuccess;
 }
 

@@ -7,6 +7,7 @@
 #include <net/if.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -176,6 +177,11 @@ Result<ConnectionAddresses> get_connection_addresses(int socket) {
     return make_system_error("cannot identify the peer");
   }
   return ConnectionAddresses{peer, local, local.is_loopback() || TRY(is_local_address(peer))};
+}
+
+bool has_peer_shut_down(int socket) {
+  pollfd event{.fd = socket, .events = POLLRDHUP, .revents = 0};
+  return poll(&event, 1, 0) > 0;
 }
 
 Result<uid_t> query_socket_owner(const SocketAddress& peer, const SocketAddress& local) {

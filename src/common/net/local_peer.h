@@ -16,6 +16,9 @@ struct ConnectionAddresses {
 };
 Result<ConnectionAddresses> get_connection_addresses(int socket);
 
+// True if the peer has closed or reset the connection, or has shut down its sending side.
+bool has_peer_shut_down(int socket);
+
 // Both return the user who created the socket that is connected from `peer` to `local`. They accept
 // only a connected socket that a process has open: the kernel reports root for a closed one.
 Result<uid_t> query_socket_owner(const SocketAddress& peer, const SocketAddress& local);

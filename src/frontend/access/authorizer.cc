@@ -49,7 +49,11 @@ Result<void> Authorizer::check_credential(const AccessRequest& request,
   }
   // Some build tools always send a token, so any other credential counts as none.
   decision.is_anonymous =
-      policy_.is_loopback && (should_allow_anonymous_ || !tokens_->has_seen_table());
+      policy_.is_loopback &&
+      (should_allow_anonymous_ ||
+       !(request.path && request.accesses_pool
+             ? TRY(tokens_->confirm_table_existence(request.may_wait, request.stop_token))
+             : tokens_->has_seen_table()));
   if (decision.is_anonymous) return {};
   return make_error(ENOKEY, "send a token of `poolfs token create` as Bearer token or as password");
 }

@@ -22,11 +22,12 @@ struct AccessRequest {
   // "." or "..". Without a path, only the credential and the mode are checked.
   std::optional<std::span<const std::string>> path{};
   AccessMode mode = AccessMode::kRead;
-  // Only a token of the pool ever waits, and only if the pool has not answered for a second.
+  // A request waits only if the pool has not answered for a second.
   bool may_wait = true;
   std::stop_token stop_token{};
   // The request only checks or creates a directory, so `path` may be above the token's trees.
   bool allows_ancestor = false;
+  bool accesses_pool = true;
 };
 
 struct AccessDecision {
@@ -47,7 +48,7 @@ class Authorizer {
   static Result<Authorizer> create(ListenerPolicy policy, std::shared_ptr<TokenCache> tokens,
                                    bool should_allow_anonymous = false);
 
-  // Call it for each request, and again before a long upload commits.
+  // Call it for each request, and from Caller::check_admission.
   AccessDecision authorize_request(const AccessRequest& request) const;
 
   const ListenerPolicy& get_policy() const { return policy_; }

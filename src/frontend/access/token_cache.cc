@@ -76,7 +76,7 @@ Result<TokenCache::CurrentTable> TokenCache::get_current_table(bool may_wait,
   // A confirmation that is recent enough for the call's start stays so while the call waits.
   const std::chrono::nanoseconds call_time = get_time_since_boot();
   const uint64_t initial_refresh_count = refresh_count_;
-  const auto is_current = [&] { return call_time < expiry_time_; };
+  const auto is_current = [&] { return call_time < expiry_time_.load(); };
   if (!is_current()) {
     if (!may_wait) return make_error(EWOULDBLOCK);
     const auto has_result = [&] {
@@ -94,6 +94,14 @@ Result<TokenCache::CurrentTable> TokenCache::get_current_table(bool may_wait,
   lock.unlock();
   current.pool_time = file_system->get_time();
   return current;
+}
+
+// A refresh sets `has_seen_table_` before `expiry_time_`.
+Result<bool> TokenCache::confirm_table_existence(bool may_wait, const std::stop_token& stop_token) {
+  if (has_seen_table_ || get_time_since_boot() < expiry_time_.load()) return has_seen_table();
+  const Result<CurrentTable> table = get_current_table(may_wait, stop_token);
+  if (has_seen_table_) return true;
+  return table.map([](const CurrentTable&) { return false; });
 }
 
 }  // namespace poolfs

@@ -14,7 +14,7 @@ namespace poolfs {
 // Thread-safe.
 class TokenCache {
  public:
-  static constexpr std::chrono::milliseconds kMaxAge{1000};
+  static constexpr std::chrono::milliseconds kMaxAge = kMaxTokenTableAge;
   static constexpr std::chrono::milliseconds kPollInterval{333};
 
   struct CurrentTable {
@@ -32,6 +32,8 @@ class TokenCache {
   // If the copy is too old, waits for the next refresh and returns its error, or fails with
   // EWOULDBLOCK unless `may_wait`. A stop request ends the wait with EINTR.
   Result<CurrentTable> get_current_table(bool may_wait, const std::stop_token& stop_token);
+  // Returns has_seen_table(). The result false needs a confirmation like get_current_table().
+  Result<bool> confirm_table_existence(bool may_wait, const std::stop_token& stop_token);
   // Stays true once a refresh has found a token table. Never waits.
   bool has_seen_table() const { return has_seen_table_; }
 
@@ -47,7 +49,7 @@ class TokenCache {
   size_t waiter_count_ = 0;
   FileSystem* file_system_ = nullptr;
   std::shared_ptr<const TokenTable> table_ = std::make_shared<TokenTable>();
-  std::chrono::nanoseconds expiry_time_{};  // Since boot.
+  std::atomic<std::chrono::nanoseconds> expiry_time_{};  // Since boot. Stored under `mutex_`.
   uint64_t refresh_count_ = 0;
   Result<void> refresh_result_;
 };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "common/thread/interruptible_sleep.h"
 #include "common/token_file_attributes.h"
 #include "fs/mount_support.h"
 
@@ -125,6 +126,11 @@ Result<void> revoke_token(FileSystem& file_system, std::string_view name) {
                        [&](const TokenTable& table) { return format_revocation(table, name); });
 }
 
+Result<void> wait_for_listeners(FileSystem& file_system, const std::stop_token& stop_token) {
+  if (!sleep_unless_stopped(kMaxTokenTableAge, stop_token)) return make_error(EINTR);
+  return MountSupport::repeat_admission_checks(file_system, {.stop_token = stop_token});
+}
+
 Result<void> serve_revocation_request(FileSystem& file_system, const std::stop_token& stop_token) {
   const auto revoke = [&](uint64_t name_hash, Timestamp max_creation_time) -> Result<bool> {
     bool is_found = false;
@@ -137,6 +143,7 @@ Result<void> serve_revocation_request(FileSystem& file_system, const std::stop_t
       }
       return "";
     }));
+    if (is_found) TRY(wait_for_listeners(file_system, stop_token));
     return is_found;
   };
   return MountSupport::answer_revocation_request(file_system, {.stop_token = stop_token}, revoke);

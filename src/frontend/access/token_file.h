@@ -6,6 +6,9 @@
 
 namespace poolfs {
 
+// A listener uses a copy of the table for less than this long after its confirmation has begun.
+inline constexpr std::chrono::milliseconds kMaxTokenTableAge{1000};
+
 // Identifies the content of the file. `inode` is 0 if the pool has no token table.
 struct TokenFileVersion {
   InodeNumber inode{};
@@ -31,7 +34,9 @@ Result<std::string> create_token(FileSystem& file_system, AccessToken token);
 Result<void> reserve_revocation_space(FileSystem& file_system);
 // Succeeds on a full pool, and for a token that is revoked already.
 Result<void> revoke_token(FileSystem& file_system, std::string_view name);
-// Does that for a `poolfs token revoke` that has found no free host record. Usually one load.
+// Afterwards, no listener admits a request or commits a change by a table from before this call.
+Result<void> wait_for_listeners(FileSystem& file_system, const std::stop_token& stop_token = {});
+// Does both for a `poolfs token revoke` that has found no free host record. Usually one load.
 Result<void> serve_revocation_request(FileSystem& file_system, const std::stop_token& stop_token);
 
 }  // namespace poolfs

@@ -95,10 +95,13 @@ std::optional<std::set<Digest>> parse_digests(std::string_view message,
 Result<std::string> read_blob(const CacheRequest& request, const BazelCache& cache,
                               const Digest& digest) {
   if (digest.size > kMaxMessageSize) return make_error(ENOENT);
-  auto blob = TRY(
-      request.store.open_object(request.caller, cache.format_path(kBlobDirectory, digest.hash)));
-  if (blob.get_size() != digest.size) return make_error(ENOENT);
-  return blob.read_all(request.caller);
+  const std::string path = cache.format_path(kBlobDirectory, digest.hash);
+  const auto read_content = [&](ObjectReader&& blob) -> Result<std::string> {
+    if (blob.get_size() != digest.size) return make_error(ENOENT);
+    return blob.read_all(request.caller);
+  };
+  return request.store.check_blob_read(
+      request.caller, path, request.store.open_object(request.caller, path).and_then(read_content));
 }
 
 Result<std::set<Digest>> read_tree(const CacheRequest& request, const BazelCache& cache,
@@ -171,9 +174,8 @@ Result<void> use_output_blobs(const CacheRequest& request, const BazelCache& cac
   const auto directories = parse_digests(
       message, {{kActionResultOutputDirectories, kOutputDirectoryRootDirectoryDigest}});
   if (!trees || !directories) return {};
-  // A command selects one format for all of its output directories. A Tree contains its root.
-  auto result = trees->empty() ? add_directories(request, cache, *directories, *blobs, budget)
-                               : Result<void>();
+  // A client may follow either digest of an output directory that has both.
+  auto result = add_directories(request, cache, *directories, *blobs, budget);
   if (result)
     result = use_blobs(request, cache, std::move(*blobs), {trees->begin(), trees->end()}, budget);
   if (result || (result.error().code != ENOENT && result.error().code != EACCES)) return result;

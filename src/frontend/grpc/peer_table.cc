@@ -5,6 +5,8 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include "common/net/local_peer.h"
+
 namespace poolfs::rpc {
 namespace {
 
@@ -58,6 +60,12 @@ std::chrono::milliseconds PeerTable::get_idle_duration(const std::string& name) 
     return std::chrono::milliseconds::max();
   }
   return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent));
+}
+
+bool PeerTable::has_ended(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto peer = peers_.find(name);
+  return peer == peers_.end() || has_peer_shut_down(peer->second.socket) || !peer->second.is_open();
 }
 
 void PeerTable::shut_down_socket(const std::string& name) {

@@ -25,6 +25,8 @@ class PeerTable {
   // Returns the time since the connection has last sent or received data, or the maximum if it has
   // ended.
   std::chrono::milliseconds get_idle_duration(const std::string& name);
+  // True if the peer has closed the connection, even if the library has not noticed that yet.
+  bool has_ended(const std::string& name);
   void shut_down_socket(const std::string& name);
   // Ends every connection. The library would first wait for its client to read what is pending.
   void shut_down_sockets();

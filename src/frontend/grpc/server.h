@@ -74,7 +74,7 @@ class Server {
                              listener_.options.max_queue_delay};
   AdmissionQueue change_queue_{kChangeSlotCount, statistics_.queued_count,
                                listener_.options.max_queue_delay};
-  const CallServices services_{store_, listener_.authorizer, read_queue_, change_queue_};
+  const CallServices services_{store_, listener_.authorizer, read_queue_, change_queue_, peers_};
   std::stop_source stop_source_;
   std::atomic<bool> is_drained_ = false;
   std::mutex worker_mutex_;  // Guards the next four members.

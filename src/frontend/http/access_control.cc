@@ -22,7 +22,8 @@ Result<AccessControl> AccessControl::create(const Options& options, const Socket
 
 AccessDecision AccessControl::authorize_request(const RequestHead& head, Method method,
                                                 const ObjectPath* path,
-                                                const std::stop_token& stop_token) const {
+                                                const std::stop_token& stop_token,
+                                                bool may_wait) const {
   // A web page must not act as the user of the browser, or with the password that it has cached.
   if (head.find_header("Origin") || head.find_header("Sec-Fetch-Site"))
     return {.result = make_error(EACCES, "requests of web browsers are refused")};
@@ -30,6 +31,7 @@ AccessDecision AccessControl::authorize_request(const RequestHead& head, Method 
       parse_authorization(head.find_header("Authorization").value_or(""));
   AccessRequest request{.credential = credential,
                         .mode = is_change(method) ? AccessMode::kWrite : AccessMode::kRead,
+                        .may_wait = may_wait,
                         .stop_token = stop_token,
                         .allows_ancestor = method == Method::kPropfind || method == Method::kMkcol};
   if (path != nullptr) request.path = path->get_components();

@@ -20,7 +20,7 @@ class AccessControl {
   }
   // `path` is null if the request has no valid one.
   AccessDecision authorize_request(const RequestHead& head, Method method, const ObjectPath* path,
-                                   const std::stop_token& stop_token) const;
+                                   const std::stop_token& stop_token, bool may_wait = true) const;
   // A client on this machine acts as the user of its socket, even if it has the token.
   Result<Caller> identify_peer(int socket) const;
 

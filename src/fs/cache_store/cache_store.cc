@@ -1,6 +1,10 @@
 #include "fs/cache_store/cache_store.h"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
+
+#include "fs/transfer_support.h"
 
 namespace poolfs {
 
@@ -28,6 +32,26 @@ Result<void> CacheStore::remove_object(const Caller& caller, const ObjectPath& p
   if (result.error().code == EISDIR) return result;
   if (exists && !condition.allows_existing) return make_error(ErrorKind::kPreconditionFailed);
   return make_error(ENOENT);
+}
+
+// `path` may have a new file by now, so the removal depends on a failed read of one inode.
+Result<void> CacheStore::remove_damaged_object(const std::stop_token& stop_token,
+                                               std::string_view path) const {
+  const Caller root{.stop_token = stop_token};
+  const size_t separator = path.rfind('/');
+  const std::string_view name = path.substr(separator + 1);
+  const InodeNumber parent = TRY(file_system_.lookup_path(root, path.substr(0, separator))).inode;
+  File file = TRY(file_system_.open_at(root, parent, name, O_RDONLY | O_NOATIME));
+  const Attributes& attributes = file.get_initial_attributes();
+  if (!attributes.is_immutable) return {};
+  std::vector<std::byte> buffer(kMaxWholeFileSize);
+  Result<size_t> result;
+  for (uint64_t offset = 0; result && offset < attributes.size; offset += buffer.size())
+    result = file.read(root, offset, buffer);
+  if (!is_corruption(result)) return {};
+  TRY(TransferSupport::unlink_inode(file_system_, root, parent, name, attributes.inode));
+  spdlog::warn("removed the damaged blob {:?}: {}", path, describe_error(result.error()));
+  return {};
 }
 
 Result<Attributes> CacheStore::get_attributes(const Caller& caller, const ObjectPath& path) const {

@@ -43,6 +43,13 @@ class CacheStore {
   // Fails with EISDIR for a directory. Only `condition.allows_existing` matters.
   Result<void> remove_object(const Caller& caller, const ObjectPath& path,
                              PublishCondition condition = {}) const;
+  // Passes on `result`, which a read of the content-addressed object `path` has given. If its data
+  // is damaged, removes the object, since a client uploads only what is missing.
+  template <typename T>
+  Result<T> check_blob_read(const Caller& caller, std::string_view path, Result<T> result) const {
+    if (is_corruption(result)) std::ignore = remove_damaged_object(caller.stop_token, path);
+    return result;
+  }
   // Returns the size of each object that exists and is readable. Their uses are in the pool when
   // the call returns.
   Result<std::vector<std::optional<uint64_t>>> record_uses(
@@ -56,6 +63,9 @@ class CacheStore {
   Result<void> make_directories(const Caller& caller, const ObjectPath& path) const;
 
  private:
+  Result<void> remove_damaged_object(const std::stop_token& stop_token,
+                                     std::string_view path) const;
+
   FileSystem& file_system_;
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 Result<Attributes> make_directory(const ObjectAccess& access, const Attributes& parent,
                                   std::string_view name) {
+  if (access.caller.check_admission) TRY(access.caller.check_admission(/*may_wait=*/true));
   auto child = access.file_system.make_directory(access.caller, parent.inode, name, parent.mode);
   if (child || child.error().code != EEXIST) return child;
   child = access.file_system.lookup(access.caller, parent.inode, name);

@@ -51,9 +51,11 @@ std::string ObjectReader::format_version_tag() const {
   const Attributes& attributes = content_.attributes;
   // The hash seed of the pool stays secret. An immutable file keeps its tag when it is linked.
   const uint64_t pool_id = file_system_->get_pool_id();
+  // Only an unchanged base file has the content version 0.
+  const uint64_t immutable_version = is_base_inode(attributes.inode) ? UINT64_MAX : 0;
   return fmt::format("{:x}-{:x}-{:x}", XXH3_64bits(&pool_id, sizeof(pool_id)) >> 32,
                      static_cast<uint64_t>(attributes.inode),
-                     attributes.is_immutable ? 0 : attributes.content_version);
+                     attributes.is_immutable ? immutable_version : attributes.content_version);
 }
 
 Result<std::string> ObjectReader::read_signature(const Caller& caller) const {

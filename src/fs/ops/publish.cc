@@ -10,6 +10,7 @@
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 #include "fs/lock/load_open_file.h"
+#include "fs/ops/admission_check.h"
 #include "fs/ops/create.h"
 #include "fs/ops/lookup.h"
 #include "fs/ops/overwrite_detector.h"
@@ -124,7 +125,8 @@ Result<InodeNumber> renew_published_file(Context& context, Inode& inode, const I
 template <typename Publish>
 Result<InodeNumber> publish_at_path(Volume& volume, const Caller& caller, InodeNumber start,
                                     std::string_view path, const Publish& publish) {
-  return volume.run(caller, Access::kWrite, [&](Context& context) -> Result<InodeNumber> {
+  AdmissionCheck admission(caller);
+  const auto run_attempt = [&](Context& context) -> Result<InodeNumber> {
     PathDirectories directories;
     auto [directory, name] = TRY(find_parent(context, path, start, &directories));
     if (name.empty() || path.ends_with('/')) return make_error(EISDIR);
@@ -135,8 +137,11 @@ Result<InodeNumber> publish_at_path(Volume& volume, const Caller& caller, InodeN
     const InodeNumber number = TRY(publish(context, directories, directory, name));
     TRY(assumes_path ? assume_unchanged_path(context, directories)
                      : require_unchanged_path(context, directories, partition));
+    TRY(admission.check_attempt(directories));
     return number;
-  });
+  };
+  return admission.repeat_operation(
+      [&] { return volume.run(caller, Access::kWrite, run_attempt); });
 }
 
 }  // namespace

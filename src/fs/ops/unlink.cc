@@ -6,6 +6,7 @@
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 #include "fs/lock/mount_marks.h"
+#include "fs/ops/admission_check.h"
 #include "fs/ops/lookup.h"
 #include "fs/transfer_support.h"
 
@@ -130,7 +131,8 @@ Result<void> TransferSupport::unlink_inode(FileSystem& file_system, const Caller
 
 Result<void> FileSystem::unlink_entry(const Caller& caller, InodeNumber start,
                                       std::string_view path) {
-  return volume_->run(caller, Access::kWrite, [&](Context& context) -> Result<void> {
+  AdmissionCheck admission(caller);
+  const auto run_attempt = [&](Context& context) -> Result<void> {
     PathDirectories directories;
     auto [directory, name] = TRY(find_parent(context, path, start, &directories));
     if (directory.record.cache_tree == 0) return make_error(EXDEV);
@@ -139,8 +141,11 @@ Result<void> FileSystem::unlink_entry(const Caller& caller, InodeNumber start,
     Child child = TRY(find_removable_child(context, directory, name));
     if (!S_ISREG(child.inode.record.mode))
       return make_error(child.inode.is_directory() ? EISDIR : ENXIO);
-    return unbind_child(context, directory, child, directories);
-  });
+    TRY(unbind_child(context, directory, child, directories));
+    return admission.check_attempt(directories);
+  };
+  return admission.repeat_operation(
+      [&] { return volume_->run(caller, Access::kWrite, run_attempt); });
 }
 
 Result<void> FileSystem::unlink_cache_entry(const Caller& caller, InodeNumber parent,

@@ -1,5 +1,6 @@
 #include "frontend/cache/action_result.h"
 #include "frontend/cache/buffered_upload.h"
+#include "frontend/cache/change_table.h"
 #include "frontend/grpc/methods/methods.h"
 
 namespace poolfs::rpc {
@@ -22,6 +23,7 @@ Result<std::string> get_action_result(Call& call) {
   const CacheRequest request =
       TRY(find_action(call, instance, message.get_bytes(kGetActionResultActionDigest),
                       message.get_integer(kGetActionResultDigestFunction)));
+  ChangeTable::Entry(call.path).wait_for_abandoned_changes();
   const AdmissionQueue::Slot slot = request.queue.acquire_slot();
   const auto buffer = BufferBudget::get_download_budget().allocate_buffer(kMaxWholeFileSize);
   ObjectReader object =
@@ -45,6 +47,13 @@ Result<std::string> update_action_result(Call& call) {
   const auto result = message.find_bytes(kUpdateActionResultActionResult);
   if (!result) return make_error(EINVAL, "the request has no action_result");
   TRY(MessageReader::parse(*result));
+  const ChangeTable::Entry change(call.path, std::bind_front(&Call::is_abandoned, &call));
+  change.wait_for_abandoned_changes();
+  request.caller.check_admission =
+      [&call, check_token = request.caller.check_admission](bool may_wait) -> Result<void> {
+    if (call.is_abandoned()) return make_error(ECONNABORTED, "the client has cancelled the call");
+    return check_token(may_wait);
+  };
   BufferedUpload upload(std::move(request), result->size(), {});
   TRY(upload.append_data(view_as_bytes(*result)));
   TRY(upload.commit_object());

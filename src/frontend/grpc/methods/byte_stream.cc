@@ -98,7 +98,9 @@ Result<std::string> read_stream(Call& call) {
   ResponseStream stream(
       call, std::min<uint64_t>(name.digest.size - offset, limit > 0 ? limit : INT64_MAX),
       name.is_compressed);
-  TRY(stream_blob(instance, name.digest, offset, stream));
+  const CacheRequest& root = instance.get_root();
+  TRY(root.store.check_blob_read(root.caller, call.path,
+                                 stream_blob(instance, name.digest, offset, stream)));
   return stream.take_last_response();
 }
 

@@ -63,7 +63,10 @@ Result<std::string> Instance::read_blob(const Digest& digest) const {
   if (digest.size == 0) return "";
   std::vector<std::byte> prefix(std::min<uint64_t>(digest.size, kMaxWholeFileSize));
   const AdmissionQueue::Slot slot = root_.queue.acquire_slot();
-  return TRY(open_blob(digest, prefix)).read_all(root_.caller);
+  return root_.store.check_blob_read(root_.caller, cache_.format_path(kBlobDirectory, digest.hash),
+                                     open_blob(digest, prefix).and_then([&](ObjectReader&& blob) {
+                                       return blob.read_all(root_.caller);
+                                     }));
 }
 
 Result<std::vector<bool>> Instance::use_blobs(std::span<const Digest> digests) const {
@@ -94,8 +97,11 @@ Call::Call(ServerCall& transport, const CallServices& services, Caller caller, A
       mode_(mode),
       credential_(parse_authorization(transport.find_metadata("authorization").value_or(""))) {}
 
-Result<void> Call::check_access(const ObjectPath* root) {
-  AccessRequest request{.credential = credential_, .mode = mode_, .stop_token = caller_.stop_token};
+Result<void> Call::check_access(const ObjectPath* root, bool accesses_pool) {
+  AccessRequest request{.credential = credential_,
+                        .mode = mode_,
+                        .stop_token = caller_.stop_token,
+                        .accesses_pool = accesses_pool};
   if (root != nullptr) request.path = root->get_components();
   AccessDecision decision = services_.authorizer.authorize_request(request);
   token_name = std::move(decision.token_name);
@@ -109,7 +115,16 @@ Result<Instance> Call::open_instance(ObjectPath root) {
   AdmissionQueue& queue =
       mode_ == AccessMode::kWrite ? services_.change_queue : services_.read_queue;
   if (queue.should_refuse_request()) return make_error(EBUSY, "{}", kOverloadMessage);
-  return Instance(services_.store, caller_, std::move(root), queue);
+  Caller caller = caller_;
+  if (mode_ == AccessMode::kWrite) {
+    caller.check_admission = [this, root](bool may_wait) {
+      return services_.authorizer
+          .authorize_request(
+              {credential_, root.get_components(), mode_, may_wait, caller_.stop_token})
+          .result;
+    };
+  }
+  return Instance(services_.store, std::move(caller), std::move(root), queue);
 }
 
 Result<Instance> Call::open_instance(const MessageReader& request) {
@@ -120,8 +135,13 @@ bool Call::may_write(const ObjectPath& root) const {
   const AccessRequest request{.credential = credential_,
                               .path = root.get_components(),
                               .mode = AccessMode::kWrite,
-                              .stop_token = caller_.stop_token};
+                              .stop_token = caller_.stop_token,
+                              .accesses_pool = false};
   return services_.authorizer.authorize_request(request).result.has_value();
+}
+
+bool Call::is_abandoned() const {
+  return transport_.is_cancelled() || services_.peers.has_ended(transport_.get_peer_name());
 }
 
 Result<std::optional<MessageReader>> Call::read_next_request() {

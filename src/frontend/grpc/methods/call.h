@@ -2,6 +2,7 @@
 
 #include "frontend/access/authorizer.h"
 #include "frontend/cache/bazel_path.h"
+#include "frontend/grpc/peer_table.h"
 #include "frontend/grpc/protocol/message.h"
 #include "frontend/grpc/protocol/resource_name.h"
 #include "frontend/grpc/transport/transport.h"
@@ -14,6 +15,7 @@ struct CallServices {
   const Authorizer& authorizer;
   AdmissionQueue& read_queue;
   AdmissionQueue& change_queue;
+  PeerTable& peers;
 };
 
 // A call whose client has been admitted to one instance name. Thread-safe.
@@ -51,12 +53,15 @@ class Call {
   Call(ServerCall& transport, const CallServices& services, Caller caller, AccessMode mode);
 
   // Checks the credential for the method, and for `root` unless that is null.
-  Result<void> check_access(const ObjectPath* root);
+  Result<void> check_access(const ObjectPath* root, bool accesses_pool = true);
   // Also fails while the listener is overloaded.
   Result<Instance> open_instance(ObjectPath root);
   // For a request of the Remote Execution API.
   Result<Instance> open_instance(const MessageReader& request);
+  // For a call that does not access the pool.
   bool may_write(const ObjectPath& root) const;
+  // True if the client has given up. Any thread may call this, except during a read or write.
+  bool is_abandoned() const;
 
   // Returns nothing at the end of the stream. The next read invalidates the result.
   Result<std::optional<MessageReader>> read_next_request();

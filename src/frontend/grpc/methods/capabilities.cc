@@ -18,7 +18,7 @@ Result<std::string> get_capabilities(Call& call) {
   const ObjectPath root =
       TRY(parse_instance_name(TRY(call.read_request()).get_bytes(kRequestInstanceName)));
   call.path = root.format_text();
-  TRY(call.check_access(&root));
+  TRY(call.check_access(&root, /*accesses_pool=*/false));
   MessageWriter update;
   update.add_integer(kActionCacheUpdateEnabled, call.may_write(root) ? 1 : 0);
   MessageWriter cache;

@@ -53,6 +53,9 @@ class ServerCall {
   // Both return false once the stream has ended or the call is cancelled.
   virtual bool read_message(std::string& message) = 0;
   virtual bool write_message(std::string message) = 0;
+  // True once the library knows of a cancellation, a closed connection or an expired deadline. Any
+  // thread may call this while no other method runs.
+  virtual bool is_cancelled() = 0;
   // `last_message` needs the status kOk.
   virtual void finish_call(const Status& status, std::optional<std::string> last_message) = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "common/net/local_peer.h"
 #include "common/timestamp.h"
 #include "frontend/cache/bazel_path.h"
 #include "frontend/http/closed_client.h"
@@ -47,8 +48,12 @@ Exchange::Exchange(ListenerState& listener, const RequestHead& head, Client& cli
   }
   if (!request_) return;
   is_action_lookup_ = method_ == Method::kGet && find_bazel_cache(request_->path, kActionDirectory);
-  change_entry_.emplace(listener.changes, request_->path.format_text(), client.stream.get_socket(),
-                        is_change(method_));
+  std::function<bool()> is_abandoned;
+  if (is_change(method_)) {
+    is_abandoned = std::bind_front(has_peer_shut_down, client.stream.get_socket());
+    request_->caller.check_admission = std::bind_front(&Exchange::check_admission, this);
+  }
+  change_entry_.emplace(request_->path.format_text(), std::move(is_abandoned));
   if (method_ == Method::kPut) record_upload_result(start_upload());
 }
 
@@ -63,6 +68,20 @@ Exchange::~Exchange() {
                                     .received_bytes = received_size_,
                                     .sent_bytes = client_.sent_body_size,
                                     .duration = std::chrono::steady_clock::now() - start_time_});
+}
+
+// A request that follows the client's close may have overtaken this one. If the client closes after
+// this check, such a request waits for `change_entry_`, or makes the attempt conflict.
+Result<void> Exchange::check_admission(bool may_wait) {
+  const bool has_shut_down = has_peer_shut_down(client_.stream.get_socket());
+  if (is_client_half_closed_ != has_shut_down) {
+    if (!may_wait) return make_error(EWOULDBLOCK);
+    TRY(check_client_is_open(client_.stream, head_.is_http_1_0));
+    is_client_half_closed_ = has_shut_down;
+  }
+  return listener_.access_control
+      .authorize_request(head_, method_, &request_->path, request_->caller.stop_token, may_wait)
+      .result;
 }
 
 Result<void> Exchange::start_upload() {
@@ -117,14 +136,7 @@ Response Exchange::make_response() {
 Result<Response> Exchange::execute_request() {
   if (!request_) return tl::make_unexpected(request_.error());
   const Request& request = *request_;
-  // The token may have been revoked while the body arrived.
-  if (is_change(method_))
-    TRY(listener_.access_control
-            .authorize_request(head_, method_, &request.path, request.caller.stop_token)
-            .result);
-  // A request that follows the client's close may have overtaken this one. If the client closes
-  // after this check, such a request waits for `change_entry_`.
-  if (is_change(method_)) TRY(check_client_is_open(client_.stream, head_.is_http_1_0));
+  if (is_change(method_)) TRY(check_admission(/*may_wait=*/true));
   if (is_turborepo_status(request.path)) {
     if (is_change(method_)) return make_error(EINVAL, "v8/artifacts/status names no object");
     return make_text_response(status::kOk, R"({"status":"enabled"})", "application/json");

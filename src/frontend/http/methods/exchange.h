@@ -1,8 +1,8 @@
 #pragma once
 
 #include "frontend/cache/buffered_upload.h"
+#include "frontend/cache/change_table.h"
 #include "frontend/http/access_control.h"
-#include "frontend/http/change_table.h"
 #include "frontend/http/methods/request.h"
 #include "frontend/http/statistics.h"
 #include "http_server/request_handler.h"
@@ -14,7 +14,6 @@ struct ListenerState {
   Statistics& statistics;
   const AccessControl access_control;
   AccessLog* const access_log;  // Or null.
-  ChangeTable changes{};
 };
 
 // What the listener has decided from the head of a request.
@@ -42,6 +41,7 @@ class Exchange : public RequestHandler {
   Response make_response() override;
 
  private:
+  Result<void> check_admission(bool may_wait);
   Result<void> start_upload();
   void record_upload_result(Result<void> result);
   Result<Response> execute_request();
@@ -53,6 +53,8 @@ class Exchange : public RequestHandler {
   const Method method_ = admission_.method;
   const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   bool is_action_lookup_ = false;  // True for a GET of an action result of Bazel.
+  // Empty before the first check of the client. True if that has found it open, but half-closed.
+  std::optional<bool> is_client_half_closed_;
   uint64_t received_size_ = 0;
   unsigned status_ = 499;  // The code that nginx logs for a request without a response.
   Result<Request> request_;

@@ -79,6 +79,7 @@ class LibraryCall final : public ServerCall {
   LibraryCall(grpc::AsyncGenericService& service, grpc::ServerCompletionQueue& accept_queue,
               const TransportOptions& options)
       : options_(options) {
+    context_.AsyncNotifyWhenDone(&is_done_);
     service.RequestCall(&context_, &stream_, &queue_, &accept_queue, this);
   }
   ~LibraryCall() override { drain_queue(queue_); }
@@ -111,6 +112,12 @@ class LibraryCall final : public ServerCall {
     return wait_for_operation();
   }
 
+  bool is_cancelled() override {
+    const std::lock_guard lock(mutex_);
+    if (!is_done_) std::ignore = wait_for_tag(gpr_inf_past(GPR_CLOCK_MONOTONIC));
+    return is_done_ || context_.deadline() <= std::chrono::system_clock::now();
+  }
+
   void finish_call(const Status& status, std::optional<std::string> last_message) override {
     const grpc::Status library_status(static_cast<grpc::StatusCode>(status.code), status.message);
     if (last_message) {
@@ -122,22 +129,32 @@ class LibraryCall final : public ServerCall {
   }
 
  private:
-  bool wait_for_operation() {
+  // Returns the result of the pending operation, or nothing at `deadline`.
+  std::optional<bool> wait_for_tag(gpr_timespec deadline) {
     void* tag = nullptr;
     bool is_ok = false;
+    while (queue_.AsyncNext(&tag, &is_ok, deadline) == grpc::CompletionQueue::GOT_EVENT) {
+      if (tag == this) return is_ok;
+      is_done_ = true;
+    }
+    return std::nullopt;
+  }
+
+  bool wait_for_operation() {
     std::chrono::seconds wait_duration{};
     do {
       const gpr_timespec deadline =
           gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_seconds(1, GPR_TIMESPAN));
-      if (queue_.AsyncNext(&tag, &is_ok, deadline) == grpc::CompletionQueue::GOT_EVENT)
-        return is_ok;
+      if (const std::optional<bool> is_ok = wait_for_tag(deadline)) return *is_ok;
     } while (options_.should_keep_waiting(*this, ++wait_duration));
     context_.TryCancel();
-    queue_.Next(&tag, &is_ok);
+    std::ignore = wait_for_tag(gpr_inf_future(GPR_CLOCK_MONOTONIC));
     return false;
   }
 
   const TransportOptions& options_;
+  std::mutex mutex_;      // Of is_cancelled().
+  bool is_done_ = false;  // Before finish_call(), only a cancellation sets this.
   grpc::CompletionQueue queue_;
   grpc::GenericServerContext context_;
   grpc::GenericServerAsyncReaderWriter stream_{&context_};
