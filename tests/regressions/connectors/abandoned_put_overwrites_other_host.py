@@ -2,8 +2,9 @@
 """The PUT of a killed client replaces an object that another host has confirmed later.
 
 A gateway is cut off from the memory server while it has a PUT, whose client then disconnects.
-Another gateway stores the same name, and the link returns. The second object must stay. The gateways
-have --allow-anonymous, so no token check delays the first PUT. The control sends no first PUT.
+Another gateway stores the same name, and the link returns. The second object must stay. The
+gateways have --allow-anonymous, so no token check delays the first PUT. The control sends no first
+PUT.
 """
 import http.client
 import time

@@ -55,7 +55,8 @@ def find_bug():
         publish_rate = PUBLISH_RATE / (16 if is_control_run() else 1)
         runs = {
             name: executor.submit(
-                farm.run_bench, "--mix", f"{name}=1", "--rate", rate, "--clients", 4, *common_options
+                farm.run_bench, "--mix", f"{name}=1", "--rate", rate, "--clients", 4,
+                *common_options
             )
             for name, rate in (("publish", publish_rate), ("hit", HIT_RATE))
         }
@@ -71,14 +72,18 @@ def find_bug():
             raise SetupError(f"only {latency['count']} {name} operations have finished")
         print(
             f"{name}: count {latency['count']},",
-            ", ".join(f"{key} {latency[key + '_us'] / 1000:.0f} ms" for key in ("p50", "p99", "max")),
+            ", ".join(f"{key} {latency[key + '_us'] / 1000:.0f} ms"
+                      for key in ("p50", "p99", "max")),
         )
     publish_count = latencies["publish"]["count"]
     print("for each publish:", {name: round(n / publish_count, 3) for name, n in counters.items()})
     ratio = latencies["publish"]["p99_us"] / latencies["hit"]["p99_us"]
     print(f"publish p99 / hit p99 = {ratio:.1f}")
     if ratio > MAX_LATENCY_RATIO:
-        return f"the p99 of publishes is {ratio:.1f} times that of hits, expected at most {MAX_LATENCY_RATIO}"
+        return (
+            f"the p99 of publishes is {ratio:.1f} times that of hits, "
+            f"expected at most {MAX_LATENCY_RATIO}"
+        )
     return None
 
 

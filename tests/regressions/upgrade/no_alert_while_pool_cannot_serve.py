@@ -41,7 +41,10 @@ def list_firing_alerts(farm, earlier_series, later_series):
     promtool = os.environ.get("PROMTOOL") or shutil.which("promtool")
     if not promtool:
         raise SetupError("promtool is missing")
-    format_values = lambda series, name: f"{series[name]:f}+0x30" if name in series else "_x31"
+
+    def format_values(series, name):
+        return f"{series[name]:f}+0x30" if name in series else "_x31"
+
     inputs = [
         {
             "series": name,
@@ -93,7 +96,10 @@ def test(farm, is_control):
 
     bugs = []
     activate_next_level(farm)
-    is_unready = lambda: farm.send_request("gateway", "GET", "/readyz")[0] != 200
+
+    def is_unready():
+        return farm.send_request("gateway", "GET", "/readyz")[0] != 200
+
     wait_or_fail(is_unready, 20, "the refusal of the gateway")
     time.sleep(6)
     alerts = list_firing_alerts(farm, healthy_series, scrape_targets(farm, targets))

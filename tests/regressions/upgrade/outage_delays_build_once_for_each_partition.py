@@ -43,7 +43,10 @@ def start_single_server(farm):
     run_checked(farm.binary, "mkfs", farm.get_pool_path("a"), "--size=512M", "--max-hosts=16")
     farm.start_single_server("a")
     farm.url = "tcp://" + farm.get_endpoint("a")
-    is_serving = lambda: farm.run_command("operator", "status", farm.url).returncode == 0
+
+    def is_serving():
+        return farm.run_command("operator", "status", farm.url).returncode == 0
+
     wait_or_fail(is_serving, 20, "the start of the server")
 
 

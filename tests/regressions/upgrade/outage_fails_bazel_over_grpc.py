@@ -19,15 +19,18 @@ MAX_DELAY = 5 * RECONNECT_TIMEOUT
 RULES = """
 def run_command(context, name, command, inputs = []):
     output = context.actions.declare_file(name)
-    context.actions.run_shell(inputs = inputs, outputs = [output], arguments = [file.path for file in inputs],
+    context.actions.run_shell(inputs = inputs, outputs = [output],
+                              arguments = [file.path for file in inputs],
                               command = "({}) >{}".format(command, output.path))
     return output
 
 def build_output(context):
     hits = [run_command(context, "hit%d" % index, "seq %d 500" % index) for index in range(4)]
     hook = run_command(context, "hook", ": BUILD_NAME; HOOK_COMMAND", hits[:1])
-    misses = [run_command(context, "miss%d" % index, ": BUILD_NAME; seq %d" % index, [hook]) for index in range(16)]
-    return DefaultInfo(files = depset([run_command(context, "output", ': BUILD_NAME; cat "$@"', hits + misses)]))
+    misses = [run_command(context, "miss%d" % index, ": BUILD_NAME; seq %d" % index, [hook])
+              for index in range(16)]
+    output = run_command(context, "output", ': BUILD_NAME; cat "$@"', hits + misses)
+    return DefaultInfo(files = depset([output]))
 
 join = rule(build_output)
 """

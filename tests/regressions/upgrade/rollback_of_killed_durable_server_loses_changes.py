@@ -21,7 +21,10 @@ PATHS = [f"/cache/object{index}" for index in range(50)]
 def try_start_server(farm, binary):
     farm.binaries["server"] = binary
     farm.start_single_server("server")
-    is_serving = lambda: farm.run_command("operator", "status", farm.url).returncode == 0
+
+    def is_serving():
+        return farm.run_command("operator", "status", farm.url).returncode == 0
+
     wait_until(lambda: farm.servers["server"].poll() is not None or is_serving(), 30)
     return farm.servers["server"].poll() is None
 
