@@ -82,6 +82,43 @@ TEST_F(ReplicaRaceTest, RestartPrefersTheFileWithAMatchingChecksum) {
   expect_success(check_final_failover(cluster_));
 }
 
+TEST_F(ReplicaRaceTest, TargetWithoutATicketLacksNoConfirmedWriteOnceItsCopyHasEnded) {
+  Fault arbiter_fault = inject_fault("kill", cluster_.get_machines().at("arbiter0"));
+  inject_fault("kill", backup_).repair_machine();
+  expect_success(cluster_.run_for(1s));
+  expect_success(cluster_.wait_for_service(kMaxFailoverTime));
+  ASSERT_EQ(backup_.get_status()->role, ReplicaRole::kJoining);
+  Fault partition = inject_fault("cut-replicas", backup_);
+  expect_success(cluster_.run_for(300ms));
+  inject_fault("close-log", backup_);
+  inject_fault("destroy", primary_).repair_machine();
+  partition.repair_machine();
+  arbiter_fault.repair_machine();
+  expect_success(check_survival_of_file_loss(cluster_, cluster_.list_machines()));
+}
+
+TEST_F(ReplicaRaceTest, SolePrimaryJoinsNoLeavingReplicaButItsPartner) {
+  const auto schedule_assignment = [](ServerMachine& machine, const char* peer_address,
+                                      bool is_leaving) {
+    machine.schedule_assignment(
+        {.peer_address = peer_address, .table_version = 1, .is_leaving = is_leaving}, 0ms,
+        [] { return false; });
+  };
+  ServerMachine& third = cluster_.add_replica("server0");
+  wait_for_role(third, ReplicaRole::kJoining);
+  third.stop_process();
+  schedule_assignment(primary_, "server1", false);
+  schedule_assignment(backup_, "server0", true);
+  schedule_assignment(third, "server0", true);
+  expect_success(cluster_.run_for(kLongFaultDuration));
+  backup_.stop_process();
+  third.start_process();
+  expect_success(cluster_.run_for(3s));
+  EXPECT_EQ(third.get_status()->role, ReplicaRole::kUnassigned);
+  backup_.start_process();
+  wait_for_role(backup_, ReplicaRole::kBackup);
+}
+
 TEST_F(ReplicaRaceTest, SlowTargetOfAMoveBoundsItsBacklog) {
   ServerMachine& target = cluster_.add_replica("server0");
   wait_for_role(target, ReplicaRole::kJoining);

@@ -14,6 +14,9 @@ constexpr uint64_t kSeedCount = 700;
 constexpr uint64_t kDurableSeedCount = 300;
 
 constexpr std::array kRequiredEvents = {
+    "a copy ends without a ticket",
+    "a copy exceeds the staged size",
+    "a file is lost after a restart",
     "call has an unknown outcome",
     "claims the ticket, since its backup closed the log",
     "claims the ticket, since its backup does not answer",

@@ -101,6 +101,10 @@ struct ReplicaStatusFields {
   uint64_t required_size = 0;   // The part of the file that hosts may use. See pool/size_word.h.
   // Only in the reply to a GrowthRequest: the errno of an extension since the previous reply, or 0.
   uint64_t growth_error_code = 0;
+  // From level 2 on.
+  uint64_t is_staging = 0;  // It is joining, and its file still has its earlier, complete content.
+  // Its record is from the end of a move, and it serves once both backups have withdrawn (rule 8).
+  uint64_t awaits_withdrawals = 0;
 
   uint64_t get_allocated_size() const { return std::max(allocated_size, identity.file_size); }
   uint64_t get_required_size() const { return std::max(required_size, identity.file_size); }

@@ -61,6 +61,10 @@ enum class FrameType : uint8_t {
   kMachineRequest,
   kMachineReply,
   kGrowthRequest,  // From level 1 on: pool/protocol/replica_protocol.h.
+  // From level 2 on: server/replication/messages.h.
+  kLogStagingEnd,
+  kLogCopyEnd,
+  kLogProbe,
 };
 
 inline constexpr size_t kFrameHeaderSize = 5;  // The body size as 32 bits, then the type.

@@ -9,11 +9,19 @@ void Replica::handle_status_as_target(const ReplicaStatusFields& peer) {
   } else if (role_ == ReplicaRole::kBackup && is_replacement(peer)) {
     // The newcomer names this replica as its peer, and therefore replaces the primary.
     if (!is_cut_off_from_hosts_) request_handover(HandoverReason::kMove);
-  } else if (tickets_.is_claiming() && peer.is_claiming != 0 &&
-             peer.record.log_id == record_.log_id + (role_ == ReplicaRole::kSuspended ? 1 : 0) &&
-             tick_count_ - state_.start_tick > options_.timeout_tick_count / 4) {
-    set_role(ReplicaRole::kUnassigned, "it withdraws in favor of its primary");  // Rule 8.
+  } else if (should_withdraw(peer)) {
+    set_role(ReplicaRole::kUnassigned, "it withdraws in favor of its primary");
   }
+}
+
+// Rule 8.
+bool Replica::should_withdraw(const ReplicaStatusFields& peer) const {
+  const uint64_t primary_log_id = record_.log_id + (role_ == ReplicaRole::kSuspended ? 1 : 0);
+  const bool is_awaited =
+      (peer.is_claiming != 0 && peer.record.log_id == primary_log_id) ||
+      (peer.awaits_withdrawals != 0 && peer.record.replica_id == record_.partner_id);
+  return is_awaited && tickets_.is_claiming() &&
+         tick_count_ - state_.start_tick > options_.timeout_tick_count / 4;
 }
 
 void Replica::request_handover(HandoverReason reason) {
@@ -38,7 +46,10 @@ Result<ByteBuffer> Replica::receive_log(uint64_t& log_id, std::span<const std::b
 }
 
 Result<uint64_t> Replica::accept_log(const Frame& record) {
-  const auto begin = TRY(decode_message<LogBegin>(FrameType::kLogBegin, record));
+  TRY(expect_frame_type(record, FrameType::kLogBegin));
+  FrameReader reader(record.body);
+  const auto begin = TRY(reader.read_value<LogBegin>());
+  const auto flags = reader.is_at_end() ? LogFlags() : TRY(reader.read_value<LogFlags>());
   const bool is_handover = begin.copy_mode == CopyMode::kNone;
   MemberIdentity identity = file_.identity;
   identity.file_size = std::clamp(begin.identity.file_size, identity.file_size,
@@ -48,20 +59,55 @@ Result<uint64_t> Replica::accept_log(const Frame& record) {
     return make_error(ECANCELED, "the log is obsolete");
   }
   TRY(ensure_file_marked());
-  store_record({is_handover ? FileState::kBackup : FileState::kIncomplete, begin.term, begin.log_id,
-                begin.target_replica_id, begin.primary_replica_id});
+  // Unreadable pages are erased before their comparison, and a new record would hide damage that
+  // is not located.
+  const bool is_staging =
+      flags.is_staged != 0 && file_.failed_regions.empty() &&
+      (checksum_.get_state() != ChecksumState::kDamaged || !checksum_.get_marks().empty());
   if (is_handover) {
+    store_target_record(FileState::kBackup, begin.term, begin);
     set_role(ReplicaRole::kBackup, "it has handed over");
   } else {
+    // A copy of the primary's file from its previous term cannot serve beside either record. It
+    // still outranks the staging file in a promotion, if it has more batches.
+    const uint32_t staging_term = std::max(record_.term, begin.term - kSoleTermIncrement);
+    store_target_record(is_staging ? FileState::kBackup : FileState::kIncomplete,
+                        is_staging ? staging_term : begin.term, begin);
     TRY(erase_unreadable_pages());
     set_role(ReplicaRole::kJoining, "it catches up with the primary");
   }
-  receiver_ = std::make_unique<LogReceiver>(options_, file_, checksum_, environment_, begin);
+  receiver_ =
+      std::make_unique<LogReceiver>(options_, file_, checksum_, environment_, begin, is_staging);
   return begin.log_id;
+}
+
+void Replica::store_target_record(FileState state, uint64_t term, const LogBegin& begin) {
+  store_record({state, static_cast<uint32_t>(term), begin.log_id, begin.target_replica_id,
+                begin.primary_replica_id});
+}
+
+Result<void> Replica::end_staging() {
+  if (!receiver_->is_staging()) return {};
+  const LogBegin& begin = receiver_->get_begin();
+  store_target_record(FileState::kIncomplete, begin.term, begin);
+  return receiver_->store_staged_records();
+}
+
+// Needs no further step of the primary, so its loss leaves either the old or the new content.
+Result<void> Replica::accept_copy_end(const Frame& record) {
+  const auto end = TRY(decode_message<LogCopyEnd>(record.type, record));
+  if (role_ != ReplicaRole::kJoining || !receiver_->is_copy_complete()) {
+    return make_error(EPROTO, "the end of the copy does not follow its last chunk");
+  }
+  TRY(end_staging());
+  store_target_record(FileState::kBackup, end.term, receiver_->get_begin());
+  return {};
 }
 
 Result<void> Replica::apply_record(const Frame& record) {
   if (record.type == FrameType::kLogTicket) return accept_ticket(record);
+  if (record.type == FrameType::kLogStagingEnd) return end_staging();
+  if (record.type == FrameType::kLogCopyEnd) return accept_copy_end(record);
   if (record.type != FrameType::kLogEnd) return receiver_->apply_record(record);
   const auto end = TRY(decode_message<LogEnd>(record.type, record));
   if (end.suspended_state_id == 0) {
@@ -92,14 +138,12 @@ void Replica::accept_handover(uint64_t suspended_state_id) {
 Result<void> Replica::accept_ticket(const Frame& record) {
   std::string arbiter_address;
   const auto ticket = TRY(decode_message<TicketRecord>(record.type, record, arbiter_address));
-  if (!receiver_->is_copy_complete()) {
+  if (!receiver_->is_copy_complete() || receiver_->is_staging()) {
     return make_error(EPROTO, "the ticket precedes the end of the copy");
   }
   tickets_.replace_tickets({ticket.id, arbiter_address});
   if (role_ == ReplicaRole::kBackup) return {};
-  record_.state = FileState::kBackup;
-  record_.term = static_cast<uint32_t>(ticket.term);
-  store_record(record_);
+  store_target_record(FileState::kBackup, ticket.term, receiver_->get_begin());
   set_role(ReplicaRole::kBackup,
            fmt::format("it has caught up, and copied {} bytes", receiver_->get_copied_bytes()));
   if (assignment_.prefers_primary_role) {

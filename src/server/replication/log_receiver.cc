@@ -27,19 +27,40 @@ std::vector<Region> list_record_regions(std::span<const std::byte> bytes, uint64
 
 LogReceiver::LogReceiver(const ReplicaOptions& options, const ReplicaFile& file,
                          ContentChecksum& checksum, ReplicaEnvironment& environment,
-                         const LogBegin& begin)
-    : memory_(file.memory),
+                         const LogBegin& begin, bool is_staging)
+    : begin_(begin),
+      memory_(file.memory),
       chunks_(file, checksum, options.chunk_size, begin),
       checksum_(checksum),
       environment_(environment),
+      is_staging_(is_staging),
       hash_count_(begin.copy_mode != CopyMode::kNone ? 0 : chunks_.get_chunk_count()),
       synchronized_bytes_(begin.copy_mode != CopyMode::kNone ? 0 : chunks_.get_size()) {}
 
 Result<void> LogReceiver::apply_record(const Frame& record) {
   FrameReader reader(record.body);
   if (record.type == FrameType::kLogHashes) return compare_hashes(reader);
-  if (record.type == FrameType::kLogChunk) return apply_chunk(reader);
   if (record.type == FrameType::kLogPageRequest) return handle_page_request(record);
+  if (record.type == FrameType::kLogChunk) TRY(count_chunk(reader));
+  if (!is_staging_) return store_record(record);
+  staged_records_.emplace_back(record.type, ByteBuffer(record.body.begin(), record.body.end()));
+  return {};
+}
+
+// A chunk whose hash was equal differs from the primary's only by the effects after that hash. The
+// effects before the hash end with the bytes that it has already.
+Result<void> LogReceiver::store_staged_records() {
+  is_staging_ = false;
+  for (; !staged_records_.empty(); staged_records_.pop_front()) {
+    const auto& [type, body] = staged_records_.front();
+    TRY(store_record({type, body}));
+  }
+  return {};
+}
+
+Result<void> LogReceiver::store_record(const Frame& record) {
+  FrameReader reader(record.body);
+  if (record.type == FrameType::kLogChunk) return apply_chunk(reader);
   if (record.type == FrameType::kLogPageReply || record.type == FrameType::kLogPage)
     return apply_page(record);
   TRY(expect_frame_type(record, FrameType::kLogEffects));
@@ -85,7 +106,7 @@ Result<void> LogReceiver::compare_hashes(FrameReader& reader) {
   return {};
 }
 
-Result<void> LogReceiver::apply_chunk(FrameReader& reader) {
+Result<void> LogReceiver::count_chunk(FrameReader& reader) {
   const auto chunk_index = TRY(reader.read_value<uint64_t>());
   const std::span<const std::byte> bytes = reader.read_remainder();
   if (missing_chunks_.empty() || missing_chunks_.front() != chunk_index ||
@@ -93,10 +114,15 @@ Result<void> LogReceiver::apply_chunk(FrameReader& reader) {
     return make_error(EPROTO, "chunk {} of {} bytes was not requested", chunk_index, bytes.size());
   }
   missing_chunks_.pop_front();
-  const ContentChecksum::Change change(checksum_, {chunks_.get_region(chunk_index)});
-  chunks_.write_chunk(chunk_index, bytes);
   synchronized_bytes_ += bytes.size();
   copied_bytes_ += bytes.size();
+  return {};
+}
+
+Result<void> LogReceiver::apply_chunk(FrameReader& reader) {
+  const auto chunk_index = TRY(reader.read_value<uint64_t>());
+  const ContentChecksum::Change change(checksum_, {chunks_.get_region(chunk_index)});
+  chunks_.write_chunk(chunk_index, reader.read_remainder());
   return {};
 }
 
@@ -126,7 +152,7 @@ Result<void> LogReceiver::apply_page(const Frame& record) {
 ByteBuffer LogReceiver::make_acknowledgement(uint64_t size) {
   applied_size_ += size;
   // Until then, the chunks of the copy replace damaged pages.
-  while (is_copy_complete()) {
+  while (is_copy_complete() && !is_staging_) {
     const std::optional<uint64_t> page_index = page_requests_.begin_request(true);
     if (!page_index) break;
     append_to_buffer(unsent_replies_, make_frame(FrameType::kLogPageRequest, *page_index));

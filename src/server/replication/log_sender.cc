@@ -14,7 +14,8 @@ constexpr uint64_t kMaxPendingHashCount = 128;
 
 LogSender::LogSender(const ReplicaOptions& options, const ReplicaFile& file,
                      ContentChecksum& checksum, std::unique_ptr<LogStream> stream,
-                     const LogBegin& begin, const ReplicaStatusFields& target)
+                     const LogBegin& begin, const ReplicaStatusFields& target,
+                     uint64_t max_staged_size)
     : options_(options),
       memory_(file.memory),
       chunks_(file, checksum, options.chunk_size, begin),
@@ -22,14 +23,32 @@ LogSender::LogSender(const ReplicaOptions& options, const ReplicaFile& file,
       stream_(std::move(stream)),
       begin_(begin),
       target_process_id_(target.process_id),
+      target_level_(target.highest_level),
       required_hash_count_(begin.copy_mode != CopyMode::kNone ? chunks_.get_chunk_count() : 0),
+      remaining_staged_size_(max_staged_size),
       target_size_(target.get_allocated_size()) {
-  append_record(FrameType::kLogBegin, get_bytes(begin));
+  if (target_level_ < kCopyEndLevel) {
+    append_record(FrameType::kLogBegin, get_bytes(begin));
+    return;
+  }
+  appended_.is_staged = max_staged_size != 0;
+  append_record(FrameType::kLogBegin, get_bytes(begin),
+                get_bytes(LogFlags{.is_staged = appended_.is_staged}));
 }
 
 bool LogSender::is_copy_complete() const {
   return acknowledged_.size != 0 && acknowledged_.hash_count == required_hash_count_ &&
-         requested_chunks_.empty() && acknowledged_.chunk_count == appended_.chunk_count;
+         !has_pending_chunks();
+}
+
+void LogSender::reserve_staged_size(uint64_t size) {
+  if (!appended_.is_staged) return;
+  if (size <= remaining_staged_size_) {
+    remaining_staged_size_ -= size;
+    return;
+  }
+  appended_.is_staged = false;
+  begin_record(FrameType::kLogStagingEnd, 0);
 }
 
 void LogSender::begin_record(FrameType type, size_t body_size) {
@@ -50,6 +69,7 @@ void LogSender::append_effects(std::span<const Effect> effects, const LogPoint& 
                                uint64_t subscriber_id) {
   size_t body_size = sizeof(EffectsHeader);
   for (const Effect& effect : effects) body_size += sizeof(EffectHeader) + effect.bytes.size();
+  reserve_staged_size(body_size);
   appended_.point = point;
   begin_record(FrameType::kLogEffects, body_size);
   stream_->append_bytes(get_bytes(EffectsHeader{subscriber_id}));
@@ -63,14 +83,24 @@ void LogSender::append_heartbeat() {
   if (unacknowledged_.empty()) append_effects({}, appended_.point, 0);
 }
 
-void LogSender::append_ticket(const Ticket& ticket, uint32_t term) {
-  // The copy has given the target the damaged bytes, which it must not take for intact.
-  if (begin_.copy_mode != CopyMode::kNone && !has_appended_ticket()) {
-    for (const auto& [page_index, mark_id] : checksum_.get_marks()) {
-      append_record(FrameType::kLogPage,
-                    get_bytes(PageRecord{page_index, checksum_.get_page_sum(page_index)}));
-    }
+// The copy has given the target the damaged bytes, which it must not take for intact.
+void LogSender::append_marks() {
+  for (const auto& [page_index, mark_id] : checksum_.get_marks()) {
+    append_record(FrameType::kLogPage,
+                  get_bytes(PageRecord{page_index, checksum_.get_page_sum(page_index)}));
   }
+}
+
+void LogSender::append_due_copy_end(uint32_t term) {
+  if (target_level_ < kCopyEndLevel || appended_.has_copy_end || !is_copy_complete()) return;
+  append_marks();
+  appended_.is_staged = false;
+  appended_.has_copy_end = true;
+  append_record(FrameType::kLogCopyEnd, get_bytes(LogCopyEnd{term}));
+}
+
+void LogSender::append_ticket(const Ticket& ticket, uint32_t term) {
+  if (begin_.copy_mode != CopyMode::kNone && !has_appended_ticket()) append_marks();
   appended_.ticket_id = ticket.id;
   append_record(FrameType::kLogTicket, get_bytes(TicketRecord{.id = ticket.id, .term = term}),
                 std::as_bytes(std::span(ticket.arbiter_address)));
@@ -118,6 +148,7 @@ bool LogSender::append_chunk(const std::function<bool(uint64_t mark_id)>& is_mar
   if (std::ranges::none_of(pages, awaits_repair)) checksum_.verify_pages(pages);
   if (std::ranges::any_of(pages, awaits_repair)) return false;
   requested_chunks_.pop_front();
+  reserve_staged_size(chunks_.get_region(chunk_index).size);
   ++appended_.chunk_count;
   append_record(FrameType::kLogChunk, get_bytes(chunk_index), chunks_.get_chunk(chunk_index));
   return true;
@@ -176,6 +207,7 @@ Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
 }
 
 bool LogSender::handle_tick() {
+  if (has_pending_chunks()) ++transfer_tick_count_;
   load_.handle_tick();
   stream_->set_busy(load_.is_busy());
   return ++silent_tick_count_ <= options_.timeout_tick_count &&

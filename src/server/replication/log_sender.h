@@ -28,9 +28,10 @@ struct LogPoint {
 
 class LogSender {
  public:
+  // With a `max_staged_size` of 0, the target changes its file at once.
   LogSender(const ReplicaOptions& options, const ReplicaFile& file, ContentChecksum& checksum,
             std::unique_ptr<LogStream> stream, const LogBegin& begin,
-            const ReplicaStatusFields& target);
+            const ReplicaStatusFields& target, uint64_t max_staged_size);
 
   uint64_t get_log_id() const { return begin_.log_id; }
   uint64_t get_target_replica_id() const { return begin_.target_replica_id; }
@@ -42,6 +43,14 @@ class LogSender {
   uint64_t get_backlog_size() const { return appended_.size - acknowledged_.size; }
   // True once the target has acknowledged the whole copy.
   bool is_copy_complete() const;
+  // False once the target has acknowledged the end of the staging.
+  bool is_target_staging() const { return appended_.is_staged || acknowledged_.is_staged; }
+  // The ticks at which a chunk was requested, and not acknowledged.
+  uint64_t get_transfer_tick_count() const { return transfer_tick_count_; }
+  bool has_appended_copy_end() const { return appended_.has_copy_end; }
+  bool can_append_ticket() const {
+    return is_copy_complete() && acknowledged_.has_copy_end == appended_.has_copy_end;
+  }
   uint64_t get_first_unanswered_mark_id() const {
     return page_requests_.get_first_unanswered_mark_id();
   }
@@ -54,6 +63,8 @@ class LogSender {
   void append_effects(std::span<const Effect> effects, const LogPoint& point,
                       uint64_t subscriber_id);
   void append_heartbeat();
+  // Does nothing unless the copy is complete and has no end yet, and the target has kCopyEndLevel.
+  void append_due_copy_end(uint32_t term);
   void append_ticket(const Ticket& ticket, uint32_t term);
   void append_end(const LogEnd& end);
   // For the marked pages, as far as the limit of pending requests allows.
@@ -91,12 +102,20 @@ class LogSender {
     uint64_t hash_count = 0;
     uint64_t chunk_count = 0;
     uint64_t batch_count = 0;
+    bool is_staged = false;
+    bool has_copy_end = false;
   };
 
+  // Precedes each record that stores.
+  void reserve_staged_size(uint64_t size);
+  void append_marks();
   void begin_record(FrameType type, size_t body_size);
   void append_record(FrameType type, std::span<const std::byte> header,
                      std::span<const std::byte> payload = {});
   bool append_chunk(const std::function<bool(uint64_t mark_id)>& is_mark_final);
+  bool has_pending_chunks() const {
+    return !requested_chunks_.empty() || acknowledged_.chunk_count != appended_.chunk_count;
+  }
   bool has_appended_ticket() const { return appended_.ticket_id != TicketId(); }
 
   const ReplicaOptions& options_;
@@ -106,8 +125,10 @@ class LogSender {
   std::unique_ptr<LogStream> stream_;
   const LogBegin begin_;
   const uint64_t target_process_id_;
+  const uint64_t target_level_;
   const uint64_t required_hash_count_;
 
+  uint64_t remaining_staged_size_;
   uint64_t target_size_;
   Prefix appended_;
   Prefix acknowledged_;
@@ -115,6 +136,7 @@ class LogSender {
   std::deque<uint64_t> requested_chunks_;  // They differ, and have not been appended.
   PageRequests page_requests_{checksum_};
   LoadMonitor load_{options_.min_busy_batches_per_tick};
+  uint64_t transfer_tick_count_ = 0;
   uint64_t silent_tick_count_ = 0;
   uint64_t unacknowledged_tick_count_ = 0;
 };

@@ -42,7 +42,10 @@ enum class CopyMode : uint32_t {
   kByPageSums,  // Only between two durable replicas.
 };
 
-// The first record of a log.
+// A target of this level understands kLogStagingEnd, kLogCopyEnd and kLogProbe.
+inline constexpr uint64_t kCopyEndLevel = 2;
+
+// The first record of a log. LogFlags follow it if the target has kCopyEndLevel.
 struct LogBegin {
   uint64_t log_id = 0;
   uint64_t target_state_id = 0;  // A target whose role has changed since then refuses the log.
@@ -51,6 +54,17 @@ struct LogBegin {
   MemberIdentity identity;  // With the required size as `file_size`. A join copies those bytes.
   uint32_t term = 0;
   CopyMode copy_mode = CopyMode::kNone;
+};
+
+struct LogFlags {
+  // The target may keep the content of its complete file, and buffer the records that store, until
+  // a kLogStagingEnd (which is empty) or the kLogCopyEnd.
+  uint64_t is_staged = 0;
+};
+
+// From a sole primary. The target's file is complete from this record on, without a ticket.
+struct LogCopyEnd {
+  uint64_t term = 0;  // For the target's record.
 };
 
 // A kLogEffects record has this header, and then any number of {EffectHeader, bytes}.

@@ -29,7 +29,7 @@ void Replica::handle_primary_tick() {
   // A target on a slow link keeps answering, while its backlog holds replies until calls fail.
   if (tick_count_ % options_.get_long_timeout() == 0 &&
       std::exchange(state_.due_sequence, run_->sequence_) > run_->released_sequence_ &&
-      run_->waits_for_join() && !run_->has_two_backups_) {
+      run_->waits_for_join() && !run_->has_two_backups_ && !run_->awaits_copy()) {
     return close_sent_log(run_->join_log_->get_log_id(), "is too slow for the writes");
   }
   for (LogSender* log : {run_->backup_log_.get(), run_->join_log_.get()}) {
@@ -38,6 +38,7 @@ void Replica::handle_primary_tick() {
     if (!log->handle_tick()) return close_sent_log(log->get_log_id(), "does not answer");
     if (tick_count_ % options_.poll_tick_count == 0) log->append_heartbeat();
   }
+  run_->release_replies();
 }
 
 void Replica::handle_status_as_primary(const std::string& address,
@@ -54,17 +55,27 @@ void Replica::handle_status_as_primary(const std::string& address,
     if (run_->has_two_backups_) return adopt_join_target();
     return close_sent_log(peer.record.log_id, "has withdrawn");
   }
+  // Rule 23b. A partner of a sole primary may have the only other copy, whatever a table says.
+  const bool is_listed = peer.is_leaving == 0 && peer.table_version >= assignment_.table_version;
+  const bool is_eligible = is_sole() ? peer.can_accept_log() && (is_partner(peer) || is_listed)
+                                     : run_->backup_log_ != nullptr && is_replacement(peer);
+  if (is_eligible) consider_join(address, peer, options_.max_serving_staged_size);
+}
+
+void Replica::consider_join(const std::string& address, const ReplicaStatusFields& peer,
+                            uint64_t max_staged_size) {
   if (partner_monitor_.is_excluded(peer.process_id)) return;
   if (peer.highest_level < load_active_level()) return;          // That server exits.
   if (peer.get_allocated_size() < load_required_size()) return;  // That server extends its file.
-  const bool can_join =
-      is_sole() ? peer.can_accept_log() : run_->backup_log_ != nullptr && is_replacement(peer);
   // After a forced promotion of this replica, or if the peer's file was accepted and used alone.
   const bool has_later_history = peer.record.is_complete() && peer.record.term > record_.term;
-  if (can_join && !has_later_history && !run_->join_log_) {
+  if (!has_later_history && !run_->join_log_) {
     adopt_acceptance(peer.record);
-    run_->begin_join(open_log(address, peer, environment_.generate_id(), true));
-  } else if (can_join && has_later_history &&
+    const bool is_staged = is_sole() && is_partner(peer) && peer.record.is_complete() &&
+                           peer.record.state != FileState::kUnreplicated;
+    run_->begin_join(
+        open_log(address, peer, environment_.generate_id(), true, is_staged ? max_staged_size : 0));
+  } else if (has_later_history &&
              std::exchange(state_.refused_state_id, peer.state_id) != peer.state_id) {
     environment_.report_event(fmt::format(
         "does not overwrite the file of {}, whose term {} exceeds {}, since it may have the only "
@@ -86,7 +97,7 @@ void Replica::adopt_acceptance(const ReplicaRecord& peer_record) {
 
 std::unique_ptr<LogSender> Replica::open_log(const std::string& address,
                                              const ReplicaStatusFields& target, uint64_t log_id,
-                                             bool needs_copy) {
+                                             bool needs_copy, uint64_t max_staged_size) {
   const uint64_t target_id = target.record.replica_id;
   const bool has_own_id = target_id != 0 && target_id != record_.replica_id;
   const CopyMode copy_mode =
@@ -101,7 +112,8 @@ std::unique_ptr<LogSender> Replica::open_log(const std::string& address,
                        .term = record_.term,
                        .copy_mode = needs_copy ? copy_mode : CopyMode::kNone};
   return std::make_unique<LogSender>(options_, file_, checksum_,
-                                     environment_.open_log(address, log_id), begin, target);
+                                     environment_.open_log(address, log_id), begin, target,
+                                     max_staged_size);
 }
 
 bool Replica::continue_join() {
@@ -121,10 +133,12 @@ void Replica::update_ticket() {
   const auto& backup_log = run_->backup_log_;
   const auto& join_log = run_->join_log_;
   const auto can_end_join = [&] {
-    return join_log && join_log->is_copy_complete() &&
+    return join_log && join_log->can_append_ticket() &&
            tickets_.has_arbiter(join_log->get_target_process_id());
   };
   if (tickets_.is_claiming()) return;
+  // Without a ticket, this file may confirm changes alone again, and so has the higher term.
+  if (is_sole() && join_log) join_log->append_due_copy_end(record_.term - 1);
   if (is_sole() && can_end_join()) adopt_join_target();
   if (backup_log && !run_->has_two_backups_ && !tickets_.has_valid_ticket() &&
       tickets_.has_arbiter(backup_log->get_target_process_id())) {
@@ -139,8 +153,8 @@ void Replica::continue_move() {
   const Ticket& ticket = tickets_.get_latest_ticket();
   if (run_->backup_log_->get_acknowledged_ticket() != ticket.id) return;
   if (!std::exchange(run_->has_two_backups_, true)) {
-    // The record names neither log, because one withdrawal leaves two holders of the ticket.
-    record_.log_id = environment_.generate_id();
+    // The record names both logs, because one withdrawal leaves two holders of the ticket.
+    record_.log_id = run_->backup_log_->get_log_id() ^ run_->join_log_->get_log_id();
     ++record_.term;
     store_record(record_);
     run_->join_log_->append_ticket(ticket, record_.term);

@@ -123,17 +123,23 @@ bool PrimaryRun::has_read_unacknowledged_bytes(std::span<const PoolOperation> op
 
 void PrimaryRun::begin_join(std::unique_ptr<LogSender> log) {
   join_log_ = std::move(log);
+  max_transfer_tick_count_.reset();
   // Gives the log the current position.
   append_effects({}, 0);
 }
 
+bool PrimaryRun::awaits_copy() const {
+  return max_transfer_tick_count_ && join_log_ && join_log_->is_target_staging() &&
+         join_log_->get_transfer_tick_count() <= *max_transfer_tick_count_;
+}
+
 bool PrimaryRun::waits_for_join() const {
-  return has_two_backups_ ||
+  return is_join_target_complete() ||
          (join_log_ && join_log_->get_backlog_size() > options_.max_backlog_size);
 }
 
 void PrimaryRun::release_replies() {
-  if (awaits_partner_ || (!is_sole_ && !backup_log_)) return;
+  if (awaits_partner_ || awaits_copy() || (!is_sole_ && !backup_log_)) return;
   uint64_t sequence = is_sole_ ? sequence_ : backup_log_->get_acknowledged_point().sequence;
   if (waits_for_join()) sequence = std::min(sequence, join_log_->get_acknowledged_point().sequence);
   released_sequence_ = std::max(released_sequence_, sequence);

@@ -41,7 +41,10 @@ class PrimaryRun {
   Result<ReplyPlan> finish_batch(std::span<const PoolOperation> operations, bool can_write,
                                  const BackupRoute& route);
   // Returns the required sequence of a ServerHello, or of the confirmation of a revocation.
-  uint64_t append_barrier() { return is_sole_ && !awaits_partner_ ? 0 : append_effects({}, 0); }
+  uint64_t append_barrier() {
+    const bool is_held = !is_sole_ || awaits_partner_ || awaits_copy() || is_join_target_complete();
+    return is_held ? append_effects({}, 0) : 0;
+  }
   // A refusal is held like a result. It thus follows the backup's reply to the request for its
   // page, and the hosts of a primary that has lost its backup have an outage, with its timeout.
   ReplyPlan refuse_batch(const BatchRefusal& refusal) {
@@ -54,6 +57,11 @@ class PrimaryRun {
   // Of the latest batch.
   std::vector<Region> list_stored_regions() const;
   void begin_join(std::unique_ptr<LogSender> log);
+  // True if the target's file may count as complete, so that it needs each confirmed change.
+  bool is_join_target_complete() const {
+    return has_two_backups_ || (join_log_ && join_log_->has_appended_copy_end());
+  }
+  bool awaits_copy() const;
   bool waits_for_join() const;
   void release_replies();
   // For a run that has welcomed no host. The next run then reuses its word in the history.
@@ -74,6 +82,9 @@ class PrimaryRun {
   // After a restart, replies wait until the partner's file has the new term. Until then, a copy of
   // this file from before the restart could serve as well (rule 14).
   bool awaits_partner_ = false;
+  // Of the first join after a restart. Replies wait while its target stages, since that would lack
+  // their changes, unless chunks have been in transfer for more than this many ticks.
+  std::optional<uint64_t> max_transfer_tick_count_;
   std::unique_ptr<LogSender> backup_log_;  // Has carried a ticket. Null while sole or claiming.
   std::unique_ptr<LogSender> join_log_;
   // At the end of a move, `join_log_` has carried the ticket too, and replies wait for both logs.

@@ -6,9 +6,6 @@
 namespace poolfs {
 namespace {
 
-// A sole file also outranks a partner whose term an unfinished handover or move has raised by 1.
-constexpr uint32_t kSoleTermIncrement = 2;
-
 ReplicaRecord load_record(const ReplicaFile& file) {
   if (file.memory.get_size() != 0) return load_replica_record(file.memory);
   return {.state = file.is_damaged ? FileState::kDamaged : FileState::kAbsent,
@@ -82,6 +79,7 @@ ReplicaStatus Replica::get_status() const {
         run_->backup_log_->get_acknowledged_ticket() == ticket.id &&
         std::ranges::count(environment_.list_arbiters(), ticket.arbiter_address) != 0;
   }
+  status.awaits_withdrawals = state_.awaits_withdrawals;
   status.is_durable = file_.log != nullptr;
   status.allocated_size = file_.memory.get_size();
   status.required_size = load_required_size();
@@ -94,6 +92,7 @@ ReplicaStatus Replica::get_status() const {
   if (receiver_) {
     status.synchronized_bytes = receiver_->get_synchronized_bytes();
     status.copied_bytes = receiver_->get_copied_bytes();
+    status.is_staging = receiver_->is_staging();
   }
   if (!run_) status.peer_addresses = relayed_addresses_;
   for (const Peer& peer : peers_.list_responsive_peers()) {
@@ -314,7 +313,7 @@ Result<void> Replica::handle_reply(const std::string& address, const Frame& repl
 
 void Replica::handle_status(const std::string& address, const ReplicaStatus& peer) {
   peers_.record_status(address, peer);
-  if (record_.partner_id != 0 && peer.record.replica_id == record_.partner_id) {
+  if (is_partner(peer)) {
     partner_monitor_.record_partner_status(peer);
     // Rule 22: otherwise a slow replica could win the ticket, and exclude the healthy one.
     const bool is_suspect = peer.partner_process_id == options_.process_id &&
@@ -328,67 +327,12 @@ void Replica::handle_status(const std::string& address, const ReplicaStatus& pee
   if (peer.role == ReplicaRole::kPrimary || (peer.role == ReplicaRole::kBackup && !receiver_)) {
     relayed_addresses_ = peer.peer_addresses;
   }
-  if (may_serve_without(peer)) {
-    const bool is_resuming = role_ == ReplicaRole::kUnassigned;
-    become_sole(fmt::format("{} has no role, and no later history", address));
-    if (!run_) return;
-    handle_status_as_primary(address, peer);
-    run_->awaits_partner_ = is_resuming && has_join();
-  } else if (run_) {
+  if (try_resume(address, peer)) return;
+  if (run_) {
     handle_status_as_primary(address, peer);
   } else {
     handle_status_as_target(peer);
   }
-}
-
-// A copy of a running durable replica, and a log whose last group is damaged, recover to a valid
-// earlier state. Only the partner's position shows that such a file lacks confirmed changes.
-bool Replica::is_preferred_to(const ReplicaStatusFields& peer, bool was_primary) const {
-  const ReplicaStatus status = get_status();
-  const bool are_comparable = (status.is_durable != 0 || peer.is_durable != 0) &&
-                              status.history_end != 0 && peer.history_end != 0 &&
-                              peer.record.term == record_.term;
-  if (!are_comparable || status.history_end == peer.history_end) return was_primary;
-  return status.history_end > peer.history_end;
-}
-
-// Rules 8 and 14.
-bool Replica::may_serve_without(const ReplicaStatusFields& peer) const {
-  const bool is_unassigned = role_ == ReplicaRole::kUnassigned;
-  if (checksum_.get_state() == ChecksumState::kDamaged) return false;
-  if (record_.state == FileState::kUnreplicated) {
-    return peer.record.state == FileState::kAbsent ||
-           (peer.role == ReplicaRole::kUnassigned && record_.supersedes_partner(peer.record));
-  }
-  // The partner extends its file first, since a resumption awaits its join.
-  if (is_unassigned && peer.can_accept_log() && peer.get_allocated_size() < load_required_size())
-    return false;
-  if (is_unassigned && get_status().is_history_uncertain(peer)) return false;
-  if (record_.state == FileState::kSole) {
-    // If this file were an old copy, its partner would have a later term.
-    const bool is_partner =
-        (peer.record.replica_id == record_.partner_id &&
-         peer.record.state != FileState::kDamaged) ||
-        (peer.record.partner_id == record_.replica_id && peer.record.term == record_.term) ||
-        (record_.partner_id == 0 && peer.is_newcomer());
-    const bool is_older = peer.record.term < record_.term ||
-                          (peer.record.term == record_.term && !peer.record.is_complete());
-    return is_unassigned && is_partner && is_older &&
-           (peer.can_accept_log() || peer.record.state == FileState::kAbsent);
-  }
-  // A partner that had become sole would have cleared the log's ID, which a handover raises by 1.
-  // Of two replicas without tickets, only one proceeds: that with the more reliable content, or
-  // else that with more batches, or else the latest primary.
-  const bool was_primary = record_.state == FileState::kPaired && peer.record.term <= record_.term;
-  const bool has_choice = record_.is_complete() && peer.record.is_complete() &&
-                          peer.record.term == record_.term &&
-                          checksum_.get_state() != peer.checksum_state;
-  const bool is_preferred =
-      has_choice ? checksum_.get_state() < peer.checksum_state : is_preferred_to(peer, was_primary);
-  const auto [earlier_log_id, later_log_id] = std::minmax(peer.record.log_id, record_.log_id);
-  const bool has_same_log = later_log_id - earlier_log_id <= 1;
-  return (tickets_.is_claiming() || (is_unassigned && is_preferred)) && has_same_log &&
-         peer.role == ReplicaRole::kUnassigned && peer.record.replica_id == record_.partner_id;
 }
 
 }  // namespace poolfs

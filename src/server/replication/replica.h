@@ -12,6 +12,9 @@
 //    never become sole: it has won every ticket, or the partner has given up its own.
 // 3. `state_id_` is new after each change of the role. A reply or a log that names an older one
 //    changes no role.
+// 4. A join leaves the content of the partner's complete file unchanged until its copy has ended or
+// exceeds
+//    the staged size. From the end of the copy on, replies wait for the target.
 #pragma once
 
 #include "server/replication/log_receiver.h"
@@ -21,6 +24,9 @@
 #include "server/replication/ticket_holder.h"
 
 namespace poolfs {
+
+// A sole file also outranks a partner whose term an unfinished handover or move has raised by 1.
+inline constexpr uint32_t kSoleTermIncrement = 2;
 
 class Replica {
  public:
@@ -114,21 +120,35 @@ class Replica {
   // Returns false if it has discarded the file.
   bool begin_run();
   void repair_superblock();
+  bool is_partner(const ReplicaStatusFields& peer) const {
+    return record_.partner_id != 0 && peer.record.replica_id == record_.partner_id;
+  }
   // True if `peer` is to take the place of this replica's partner.
   bool is_replacement(const ReplicaStatusFields& peer) const;
   void poll_servers();
   Result<ByteBuffer> handle_status_request(const Frame& frame);
   void handle_promotion(const Promotion& promotion);
   void handle_status(const std::string& address, const ReplicaStatus& peer);
+
+  // resumption.cc.
+  // Returns false if this replica may not serve without a ticket.
+  bool try_resume(const std::string& address, const ReplicaStatusFields& peer);
+  void resume_with(const std::string& address, const ReplicaStatusFields& peer);
   bool is_preferred_to(const ReplicaStatusFields& peer, bool was_primary) const;
+  bool is_comparable_with(const ReplicaStatusFields& peer) const;
   bool may_serve_without(const ReplicaStatusFields& peer) const;
+  // The idle targets of the two logs that the record of a move names, or nothing.
+  std::vector<Peer> list_backups_of_move() const;
 
   // primary_role.cc.
   LogSender* find_log(uint64_t log_id) const;
   void handle_primary_tick();
   void handle_status_as_primary(const std::string& address, const ReplicaStatusFields& peer);
+  void consider_join(const std::string& address, const ReplicaStatusFields& peer,
+                     uint64_t max_staged_size);
   std::unique_ptr<LogSender> open_log(const std::string& address, const ReplicaStatusFields& target,
-                                      uint64_t log_id, bool needs_copy);
+                                      uint64_t log_id, bool needs_copy,
+                                      uint64_t max_staged_size = 0);
   void adopt_acceptance(const ReplicaRecord& peer_record);
   void update_ticket();
   void continue_move();
@@ -156,8 +176,12 @@ class Replica {
   // backup_role.cc.
   bool is_receiving(uint64_t log_id) const { return receiver_ && log_id == record_.log_id; }
   void handle_status_as_target(const ReplicaStatusFields& peer);
+  bool should_withdraw(const ReplicaStatusFields& peer) const;
   void request_handover(HandoverReason reason);
   Result<uint64_t> accept_log(const Frame& record);
+  void store_target_record(FileState state, uint64_t term, const LogBegin& begin);
+  Result<void> end_staging();
+  Result<void> accept_copy_end(const Frame& record);
   Result<void> apply_record(const Frame& record);
   Result<void> accept_ticket(const Frame& record);
   void accept_handover(uint64_t suspended_state_id);
@@ -203,6 +227,8 @@ class Replica {
     // Of a backup: the reason stands until this tick.
     HandoverReason handover_reason = HandoverReason::kNone;
     uint64_t handover_expiry_tick = 0;
+    // Of a former primary: as in the status.
+    bool awaits_withdrawals = false;
     // Of a primary in a move: it has asked its backup to withdraw.
     bool is_retiring_backup = false;
     // Of a primary: the `state_id` of the latest peer that it has reported as having a later term.

@@ -14,10 +14,10 @@ constexpr Duration kGrowthPollPeriod = 50ms;
 
 auto get_protocol_state(const ReplicaStatus& status) {
   return std::tuple(status.state_id, status.record.state, status.record.log_id,
-                    status.record.partner_id, status.handover_reason, status.is_claiming,
-                    status.has_valid_ticket, status.backup_log_id, status.join_log_id,
-                    status.synchronized_bytes == status.get_required_size(), status.allocated_size,
-                    status.required_size);
+                    status.record.partner_id, status.is_staging, status.handover_reason,
+                    status.is_claiming, status.has_valid_ticket, status.backup_log_id,
+                    status.join_log_id, status.synchronized_bytes == status.get_required_size(),
+                    status.allocated_size, status.required_size);
 }
 
 }  // namespace
@@ -87,8 +87,10 @@ bool Cluster::is_growth_confirmed() const {
                              other.record.log_id == primary.join_log_id;
       const bool has_ticket =
           other.role == ReplicaRole::kBackup || other.role == ReplicaRole::kCandidate;
-      return !has_grown(other) &&
-             (other.record.term > primary.record.term || (is_target && has_ticket));
+      const bool is_handing_over =
+          other.role == ReplicaRole::kSuspended && other.record.log_id + 1 == primary.record.log_id;
+      return !has_grown(other) && (other.record.term > primary.record.term ||
+                                   (is_target && has_ticket) || is_handing_over);
     };
     return primary.is_serving() && has_grown(primary) &&
            std::ranges::none_of(statuses, may_discard_growth);
@@ -113,6 +115,12 @@ void Cluster::inspect_replicas() {
       if (previous.backup_log_id != 0 && status.has_valid_ticket > previous.has_valid_ticket) {
         network_.count_event("ticket is valid again");
       }
+      if (status.role == ReplicaRole::kJoining && status.record.is_complete() &&
+          status.is_staging == 0 && (previous.is_staging != 0 || !previous.record.is_complete())) {
+        network_.count_event("a copy ends without a ticket");
+      }
+      if (previous.is_staging != 0 && status.record.state == FileState::kIncomplete)
+        network_.count_event("a copy exceeds the staged size");
       if (status.backup_log_id != 0 && status.backup_log_id != status.record.log_id &&
           move_log_ids_.insert(status.record.log_id).second) {
         network_.count_event("has two backups");
@@ -144,10 +152,24 @@ std::optional<RedundantPair> Cluster::find_redundant_pair() {
   return pair;
 }
 
-bool Cluster::has_unfinished_move() const {
-  return std::ranges::any_of(statuses_, [this](const auto& entry) {
-    return move_log_ids_.contains(entry.second.record.log_id);
-  });
+void Cluster::promote_replica(std::span<ServerMachine* const> machines, bool is_forced) {
+  MemberReport report;
+  for (ServerMachine* machine : machines) {
+    if (!machine->has_replica()) continue;
+    const bool is_responsive = machine->is_running() && !machine->get_node().is_paused;
+    report.replicas.push_back({machine->get_address(), make_error(ETIMEDOUT)});
+    if (is_responsive) report.replicas.back().status = *machine->get_status();
+  }
+  const auto plan = plan_promotion(report, is_forced);
+  if (!plan || report.find_primary() != nullptr) return;
+  machines_.at(plan->first)
+      .receive_request(operator_node_, {}, make_frame(FrameType::kPromotion, plan->second), {});
+}
+
+std::vector<ServerMachine*> Cluster::list_machines() {
+  std::vector<ServerMachine*> machines;
+  for (auto& [address, machine] : machines_) machines.push_back(&machine);
+  return machines;
 }
 
 bool Cluster::has_primary() const {

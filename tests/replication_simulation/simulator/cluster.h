@@ -46,8 +46,9 @@ class Cluster {
   const std::vector<uint64_t>& get_transition_steps() const { return transition_steps_; }
   std::optional<RedundantPair> find_redundant_pair();
   bool has_primary() const;
-  // True if a replica's file is from the end of a move, when three replicas had the ticket.
-  bool has_unfinished_move() const;
+  // Like `poolfs promote`, by an operator who reaches every running one of `machines`.
+  void promote_replica(std::span<ServerMachine* const> machines, bool is_forced);
+  std::vector<ServerMachine*> list_machines();
 
   // Each of these runs events, and fails as soon as any check has failed.
   Result<void> run_until(const std::function<bool()>& is_done, Duration timeout,

@@ -2,12 +2,12 @@
 
 #include "pool/protocol/batch_codec.h"
 #include "replication_simulation/simulator/recovery_checks.h"
-#include "tools/replicas/replication_report.h"
 
 namespace poolfs::replication_simulation {
 namespace {
 
 constexpr int kRoundCount = 3;
+constexpr uint64_t kSmallStagedSize = 300;
 
 ClusterOptions choose_options(uint64_t seed) {
   Random random(~seed);
@@ -26,6 +26,8 @@ ClusterOptions choose_options(uint64_t seed) {
   }
   options.hosts.back().is_read_only = random.is_one_in(2);
   options.is_durable = seed >= kFirstDurableSeed;
+  options.replica.max_serving_staged_size = random.choose_value<uint64_t>({0, 1000, 1 << 20});
+  if (random.is_one_in(4)) options.replica.max_resumption_staged_size = kSmallStagedSize;
   return options;
 }
 
@@ -34,9 +36,9 @@ class RandomRun {
  public:
   RandomRun(uint64_t seed, TraceWriter write_trace)
       : cluster_(seed, choose_options(seed), std::move(write_trace)),
-        is_durable_(seed >= kFirstDurableSeed) {
-    for (auto& [address, machine] : cluster_.get_machines()) machines_.push_back(&machine);
-  }
+        is_durable_(seed >= kFirstDurableSeed),
+        stages_whole_file_(choose_options(seed).replica.max_resumption_staged_size !=
+                           kSmallStagedSize) {}
 
   Result<EventCounts> run_rounds() {
     for (int round = 0; round < kRoundCount; ++round) {
@@ -46,6 +48,7 @@ class RandomRun {
       if (is_durable_) TRY(run_power_losses());
       if (is_durable_) TRY(run_loss_of_primary_disk());
     }
+    if (stages_whole_file_) TRY(run_loss_of_disk_after_restart());
     if (random_.is_one_in(2)) {
       TRY(check_final_failover(cluster_));
     } else {
@@ -109,23 +112,6 @@ class RandomRun {
     return {cluster_, *kind, machine, old_file};
   }
 
-  // Like `poolfs promote`, by an operator who reaches every running replica.
-  void promote_replica(bool is_forced) {
-    MemberReport report;
-    for (ServerMachine* machine : machines_) {
-      if (!machine->has_replica()) continue;
-      const bool is_responsive = machine->is_running() && !machine->get_node().is_paused;
-      report.replicas.push_back({machine->get_address(), make_error(ETIMEDOUT)});
-      if (is_responsive) report.replicas.back().status = *machine->get_status();
-    }
-    const auto plan = plan_promotion(report, is_forced);
-    if (!plan || report.find_primary() != nullptr) return;
-    cluster_.get_machines()
-        .at(plan->first)
-        .receive_request(cluster_.get_operator_node(), {},
-                         make_frame(FrameType::kPromotion, plan->second), {});
-  }
-
   Result<void> run_single_fault() {
     TRY(run_random_interval());
     has_restored_file_ = false;
@@ -160,8 +146,25 @@ class RandomRun {
     for (ServerMachine* machine : machines_) machine->stop_process();
     pair->primary->replace_file({});
     for (ServerMachine* machine : machines_) machine->start_process();
-    promote_replica(true);
+    cluster_.promote_replica(machines_, true);
     return cluster_.wait_for_service(6s);
+  }
+
+  Result<void> run_loss_of_disk_after_restart() {
+    TRY(check_recovery(cluster_));
+    TRY(cluster_.run_for(network_.choose_duration(200ms)));
+    const std::optional<RedundantPair> pair = cluster_.find_redundant_pair();
+    if (!pair) return {};
+    for (ServerMachine* machine : machines_) machine->stop_process();
+    const bool has_arbiter = random_.is_one_in(2);
+    for (ServerMachine* machine : machines_) {
+      if (has_arbiter || machine->has_replica()) machine->start_process();
+    }
+    TRY(run_random_interval());
+    ServerMachine& lost_machine = random_.is_one_in(2) ? *pair->primary : *pair->backup;
+    Fault(cluster_, get_fault_kind("destroy"), lost_machine).repair_machine();
+    for (ServerMachine* machine : machines_) machine->start_process();
+    return check_survival_of_file_loss(cluster_, machines_);
   }
 
   // No server can detect that both files were restored from one time, and no promotion that the
@@ -181,27 +184,19 @@ class RandomRun {
         faults.erase(fault);
       }
       TRY(run_random_interval());
-      if (random_.is_one_in(2) && !has_restored_file_) promote_replica(false);
+      if (random_.is_one_in(2) && !has_restored_file_) cluster_.promote_replica(machines_, false);
     }
     network_.set_conditions({});
     // Until each delayed message has arrived, and each timeout that it caused has expired.
-    TRY(cluster_.run_for(1500ms));
-    if (may_lose_files || cluster_.has_primary() || !cluster_.has_unfinished_move()) return {};
-    // This is the only state that needs an operator although no file is lost.
-    network_.count_event("two faults at the end of a move need an operator");
-    for (ServerMachine* machine : machines_) {
-      machine->stop_process();
-      machine->start_process();
-    }
-    promote_replica(true);
-    return {};
+    return cluster_.run_for(1500ms);
   }
 
   Cluster cluster_;
   const bool is_durable_;
+  const bool stages_whole_file_;
   Network& network_ = cluster_.get_network();
   Random& random_ = network_.get_random();
-  std::vector<ServerMachine*> machines_;  // Except the removed ones.
+  std::vector<ServerMachine*> machines_ = cluster_.list_machines();  // Except the removed ones.
   // By address: the file's content at each earlier end of a process.
   std::map<std::string, std::vector<FileContent>> old_files_;
   bool has_restored_file_ = false;  // In this round.

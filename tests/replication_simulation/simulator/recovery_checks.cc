@@ -17,6 +17,14 @@ Result<void> check_final_failover(Cluster& cluster) {
   return cluster.wait_for_service(kMaxFailoverTime);
 }
 
+Result<void> check_survival_of_file_loss(Cluster& cluster,
+                                         std::span<ServerMachine* const> machines) {
+  TRY(cluster.run_for(kMaxFailoverTime));
+  cluster.get_network().count_event("a file is lost after a restart");
+  cluster.promote_replica(machines, true);
+  return check_recovery(cluster).map([](auto) {});
+}
+
 Result<void> check_safety_after_file_loss(Cluster& cluster) {
   TRY(cluster.run_for(kMaxFailoverTime));
   const bool is_serving = cluster.has_primary();

@@ -1,9 +1,13 @@
 #include "replication_simulation/simulator/sweep.h"
 
+#include <ranges>
+
 #include "replication_simulation/simulator/recovery_checks.h"
 
 namespace poolfs::replication_simulation {
 namespace {
+
+constexpr const char* kAllMachines = "all";
 
 // At the start of a scenario, server0 is the primary and server1 its backup.
 struct Scenario {
@@ -23,6 +27,9 @@ struct Scenario {
 
   // The file grows during the scenario.
   bool has_growth() const { return name.starts_with("growth"); }
+  // Its faults leave two current files, so the member must survive the loss of either.
+  bool is_restart() const { return name.starts_with("restart"); }
+  bool keeps_arbiter_stopped() const { return name.starts_with("restart_without_arbiter"); }
 };
 
 std::vector<Scenario> add_early_variants(std::vector<Scenario> scenarios) {
@@ -55,6 +62,11 @@ const std::vector<Scenario>& get_scenarios() {
       {"restart",
        250ms,
        "it has caught up",
+       {{"server0", "kill"}, {"server1", "kill"}, {"arbiter0", "kill"}},
+       true},
+      {"restart_without_arbiter",
+       250ms,
+       "a copy ends without a ticket",
        {{"server0", "kill"}, {"server1", "kill"}, {"arbiter0", "kill"}},
        true},
       {"arbiter_replacement",
@@ -117,6 +129,7 @@ class ScenarioRun {
     }
     std::vector<SweepCase> cases;
     for (const uint64_t step : steps) {
+      cases.push_back({scenario_.name, seed, step - start_step_, kAllMachines, "kill", true});
       for (const auto& [address, machine] : cluster_.get_machines()) {
         for (const FaultKind& kind : list_fault_kinds()) {
           if (!machine.has_replica() && !is_distinct_for_arbiter(kind)) continue;
@@ -135,11 +148,15 @@ class ScenarioRun {
     TRY(begin_scenario());
     const uint64_t step = start_step_ + sweep_case.step_index;
     TRY(cluster_.run_until([&] { return cluster_.get_step_count() >= step; }, 10s, "the step"));
-    inject_fault(sweep_case.machine, sweep_case.fault);
+    const auto scenario_fault_count = static_cast<ptrdiff_t>(faults_.size());
+    for (const auto& [address, machine] : cluster_.get_machines()) {
+      if (sweep_case.machine == address || sweep_case.machine == kAllMachines)
+        inject_fault(address, sweep_case.fault);
+    }
     const bool is_single_fault = faults_.size() == 1;
     if (sweep_case.is_brief) {
       TRY(cluster_.run_for(network.choose_duration(5ms)));
-      faults_.back().repair_machine();
+      for (Fault& fault : faults_ | std::views::drop(scenario_fault_count)) fault.repair_machine();
     }
     const Duration repair_time = network.get_time() + kLongFaultDuration;
     if (is_single_fault) TRY(cluster_.wait_for_service(kMaxFailoverTime));
@@ -148,7 +165,10 @@ class ScenarioRun {
     }
     if (is_single_fault) TRY(cluster_.wait_for_service(kMaxFailoverTime));
     for (Fault& fault : faults_) fault.repair_machine();
-    if (!is_single_fault && has_lost_file_) {
+    if (scenario_.is_restart() && has_lost_file_) {
+      TRY(check_survival_of_file_loss(cluster_, cluster_.list_machines()));
+      TRY(check_final_failover(cluster_));
+    } else if (!is_single_fault && has_lost_file_) {
       TRY(check_safety_after_file_loss(cluster_));
     } else {
       if (!scenario_.last_informed_machine.empty()) TRY(wait_for_source_removal());
@@ -207,7 +227,8 @@ class ScenarioRun {
     start_step_ = cluster_.get_step_count();
     for (const auto& [address, kind_name] : scenario_.faults) inject_fault(address, kind_name);
     for (Fault& fault : faults_) {
-      if (scenario_.is_repaired_at_once) fault.repair_machine();
+      const bool stays_stopped = scenario_.keeps_arbiter_stopped() && &fault == &faults_.back();
+      if (scenario_.is_repaired_at_once && !stays_stopped) fault.repair_machine();
     }
     if (!scenario_.retained_machine.empty()) cluster_.add_replica(scenario_.retained_machine);
     if (!scenario_.last_informed_machine.empty()) publish_table();

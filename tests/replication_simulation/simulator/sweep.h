@@ -9,7 +9,7 @@ struct SweepCase {
   std::string scenario;
   uint64_t seed = 0;
   uint64_t step_index = 0;  // Counted from the start of the scenario.
-  std::string machine;
+  std::string machine;      // Or "all".
   std::string fault;
   bool is_brief = false;  // The fault is repaired before any timeout.
 };
