@@ -19,7 +19,7 @@ from .summary import list_summary_lines
 from .systems import SOURCE_DIRECTORY, enable_fuse_uring
 
 Measurement = Callable[[], dict[str, Figures]]
-DEFAULT_CASES = r"^(mapped|loopback|saturated|builds)\."
+DEFAULT_CASES = r"^(mapped|loopback|saturated|deleting|builds)\."
 
 
 def name_case(name: str, measure: Callable[[], Figures]) -> tuple[str, Measurement]:

@@ -63,6 +63,8 @@ EXPERIMENTS = {
         *add_baselines("poolfs-tcp-http", RELEASED_COMMIT),
         *add_baselines("poolfs-replicated-http", RELEASED_COMMIT), "nginx"], CLOSED_LOOP_OPTIONS),
     "saturated": Experiment(HTTP_SYSTEMS, [*CLOSED_LOOP_OPTIONS, "--clients=16"], fills_pool=True),
+    # The clients delete their objects, so any eviction shows as a missing object.
+    "deleting": Experiment(HTTP_SYSTEMS, [*CLOSED_LOOP_OPTIONS, "--clients=16"]),
     "builds": Experiment(HTTP_SYSTEMS, ["--builds", "--rate=11000", "--duration=6s"]),
     "peak": Experiment(["poolfs-dev", "poolfs-dev-pinned", "poolfs-uring-pinned", "floor-uring",
                         "poolfs-http", "tmpfs"], PEAK_OPTIONS, is_peak=True, fills_pool=True),

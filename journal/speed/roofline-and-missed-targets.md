@@ -95,6 +95,7 @@ My guess is that an action's blobs are now in several partitions, so that the co
 - The first `saturated` case let the clients delete their objects, in a tree of 260 MiB on a pool of 2 GiB, and reported thousands of missing objects. At 3 GB/s of uploads, about 10,000 deleted files waited for
   the reclaimer. With them the pool reached the threshold of eviction, and the hosts evicted 443 to 1,233 live entries in 3 s, at an age of 0.2 to 0.3 s. 19255a7 evicted 700 to 1,949.
   Without a budget, no object was missing. Eviction may do that, but it should not count space that is about to be freed. The case now runs on a full pool, like the main job.
+  That bug has [since been fixed](../bugs/deleted-files-cause-eviction.md), and the first case is back under the name `deleting`.
 
 ## The targets of the first versions
 

@@ -85,7 +85,7 @@ class Allocator {
   // units that one run() frees are available to the next.
   void set_keeps_surplus(bool keeps_surplus) { keeps_surplus_ = keeps_surplus; }
   bool keeps_surplus() const { return keeps_surplus_; }
-  // While set, a heap counts as exhausted if a few random probes of its bitmap find nothing.
+  // While set, a heap with few free units counts as exhausted if random probes find none of them.
   void set_skips_full_scan(bool skips_full_scan) { skips_full_scan_ = skips_full_scan; }
   bool skips_full_scan() const { return skips_full_scan_; }
 

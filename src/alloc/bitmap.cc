@@ -29,6 +29,9 @@ constexpr int kRandomProbeCount = 4;
 // A heap is nearly full if at most 1 / kNearlyFullDivisor of it is free. A random probe then finds
 // at most 4 units on average, so a refill skips the probes and scans.
 constexpr uint64_t kNearlyFullDivisor = kProbeWordCount * kUnitsPerBitmapWord / 4;
+// With over 1 / kScannedFreeDivisor of a heap free, the probes have missed adjacent free units, so
+// even `skips_full_scan_` does not skip the scan.
+constexpr uint64_t kScannedFreeDivisor = 32;
 
 // Returns the lowest `count` set bits of `mask`.
 uint32_t select_low_bits(uint32_t mask, uint32_t count) {
@@ -240,7 +243,7 @@ Result<void> PartitionAllocator::refill_missing_units() {
 }
 
 // Free units are spread over a heap in use, so a few random probes find some unless it is nearly
-// full. Only then is the whole bitmap scanned.
+// full or they are adjacent. Only then is the whole bitmap scanned.
 Result<void> PartitionAllocator::refill(Heap heap, uint32_t missing_count) {
   const uint32_t required_count = held_counts_[heap] + missing_count;
   ReconnectingConnection& connection = txn_.get_connection();
@@ -258,17 +261,18 @@ Result<void> PartitionAllocator::refill(Heap heap, uint32_t missing_count) {
     failed_count += has_failed ? 1 : 0;
   }
 
-  if (owner_.skips_full_scan_) {
-    is_exhausted_[heap] = true;
-    return {};
-  }
   const Usage usage =
       TRY(load_partition_usage(connection, PartitionSet::make(partition_))).front()[heap];
   const uint64_t free_count = usage.capacity - usage.used;
+  if (owner_.skips_full_scan_ && free_count <= usage.capacity / kScannedFreeDivisor) {
+    is_exhausted_[heap] = true;
+    return {};
+  }
   is_nearly_full_[heap] = free_count <= usage.capacity / kNearlyFullDivisor;
   if (free_count >= required_count - held_counts_[heap]) {
     // Start the scan near the cursor, where the previous refill may have left free units.
-    const uint64_t first_step = cursors_[heap].value_or(0) / kScanWordCount;
+    const uint64_t first_step =
+        cursors_[heap].value_or(connection.generate_random()) / kScanWordCount;
     const uint64_t step_count = divide_up(get_bitmap_word_count(heap), kScanWordCount);
     for (uint64_t step = 0; step < step_count; ++step) {
       cursors_[heap] = (first_step + step) % step_count * kScanWordCount;
@@ -292,7 +296,9 @@ Result<void> PartitionAllocator::adjust_reservation() {
     period_counts_[heap] += allocated_counts[heap];
     if (heap == Heap::kRecord && has_few_records_) continue;
     const uint32_t min_size = min_batch_sizes_[heap];
-    const uint32_t factor = is_nearly_full_[heap] ? 1 : layout_.get_geometry().workers_per_host;
+    const uint32_t factor = is_nearly_full_[heap] || has_large_reservations(heap)
+                                ? 1
+                                : layout_.get_geometry().workers_per_host;
     const uint32_t old_size = is_new_period ? batch_sizes_[heap] * 15 / 16 : batch_sizes_[heap];
     batch_sizes_[heap] = std::clamp(std::max(4 * period_counts_[heap], old_size), min_size,
                                     std::min(factor * min_size, kMaxBatchSizes[heap]));

@@ -16,6 +16,11 @@ constexpr uint64_t kReservedFraction = 32;
 constexpr uint64_t kMinUnitsPerWorker = 2;
 // expect_units() adds at most 1 / kExpectedFraction of a heap to one reservation.
 constexpr uint64_t kExpectedFraction = 256;
+// PoolContext::reserved_unit_counts of all hosts are exact to 1 / kCountErrorFraction of a heap.
+// In a large pool, few transactions then write those shared counters.
+constexpr uint64_t kCountErrorFraction = 256;
+// From this fraction of a heap on, the workers of a host take only batches of the default size.
+constexpr int64_t kLargeReservationFraction = 32;
 constexpr PerHeap<Counter> kNoSpaceCounters = {
     {Counter::kNoRecordSpace, Counter::kNoDataSpace, Counter::kNoWordSpace, Counter::kNoWordSpace}};
 
@@ -36,8 +41,24 @@ PartitionAllocator::PartitionAllocator(Allocator& owner, Transaction& txn, Parti
         capacity / (layout_.get_worker_count() * kReservedFraction) + 1, kMaxBatchSizes[heap]);
     if (layout_.is_partitioned() && capacity < kMinUnitsPerWorker * layout_.get_worker_count())
       batch_sizes_[heap] = 0;
+    max_count_errors_[heap] = capacity / (layout_.get_worker_count() * kCountErrorFraction);
   }
   min_batch_sizes_ = batch_sizes_;
+}
+
+PartitionAllocator::~PartitionAllocator() {
+  for (const Heap heap : kHeaps) update_reserved_count(heap, 0);
+}
+
+void PartitionAllocator::update_reserved_count(Heap heap, uint32_t count) {
+  txn_.get_connection().get_pool_context().reserved_unit_counts[heap] +=
+      int64_t{count} - std::exchange(published_counts_[heap], count);
+}
+
+bool PartitionAllocator::has_large_reservations(Heap heap) const {
+  const int64_t count = txn_.get_connection().get_pool_context().reserved_unit_counts[heap];
+  return std::cmp_greater(count * kLargeReservationFraction,
+                          get_extent(heap).get_capacity() * layout_.get_partition_count());
 }
 
 // May run within an attempt, which can have freed units already.
@@ -113,6 +134,11 @@ void PartitionAllocator::end_attempt(bool is_committed) {
     }
     is_changed_[slot] = false;
   }
+  for (const Heap heap : is_committed ? std::span(kHeaps) : std::span<const Heap>()) {
+    const uint32_t count = count_available_units(heap);
+    if (std::abs(int64_t{count} - published_counts_[heap]) > max_count_errors_[heap])
+      update_reserved_count(heap, count);
+  }
   changed_slots_.clear();
   freed_.clear();
   while (slot_limit_ > 0 && values_[slot_limit_ - 1] == 0) --slot_limit_;
@@ -186,7 +212,7 @@ Result<void> PartitionAllocator::require(Heap heap, uint32_t count, Priority pri
 }
 
 void PartitionAllocator::expect_units(Heap heap, uint64_t count) {
-  if (is_nearly_full_[heap]) return;
+  if (is_nearly_full_[heap] || has_large_reservations(heap)) return;
   expected_counts_[heap] = std::min(count, get_extent(heap).get_capacity() / kExpectedFraction);
 }
 

@@ -42,6 +42,9 @@ class Allocator;
 class PartitionAllocator {
  public:
   PartitionAllocator(Allocator& owner, Transaction& txn, PartitionIndex partition);
+  PartitionAllocator(const PartitionAllocator&) = delete;
+  PartitionAllocator& operator=(const PartitionAllocator&) = delete;
+  ~PartitionAllocator();
 
   // Loads the reservation, unless that has happened.
   Result<void> ensure_loaded() { return is_loaded_ ? Result<void>() : load_reservation(); }
@@ -118,6 +121,9 @@ class PartitionAllocator {
   }
   Result<void> return_reservation(const HeapSet& heaps) { return return_units({}, heaps); }
 
+  void update_reserved_count(Heap heap, uint32_t count);
+  // True if this host's workers together reserve too much of `heap` for larger batches.
+  bool has_large_reservations(Heap heap) const;
   Result<void> adopt_loaded_words();
   void set_slot(uint32_t slot, uint64_t value);
   Result<uint32_t> add_units(const Reservation& units);
@@ -172,6 +178,9 @@ class PartitionAllocator {
   uint32_t used_slot_count_ = 0;
   PerHeap<uint32_t> held_counts_;
   PerHeap<uint32_t> current_slots_;
+  // This reservation's part of PoolContext::reserved_unit_counts, and the error that it may have.
+  PerHeap<uint32_t> published_counts_;
+  PerHeap<uint32_t> max_count_errors_;
 
   PerHeap<std::optional<uint64_t>> cursors_;  // Where a refill starts, within the partition.
   HeapSet is_nearly_full_;                    // At the latest refill that loaded the usage.

@@ -43,22 +43,39 @@ struct StoredUsage {
   uint32_t block_count = 0;
   uint16_t tree = 0;
   bool is_counted = false;
+  bool is_orphan = false;
 
   // Removing a file of the base image frees nothing.
   static StoredUsage make(const InodeRecord& record) {
     return {record.block_count, record.cache_tree,
             (S_ISREG(record.mode) || S_ISLNK(record.mode)) && record.link_count > 0 &&
-                !is_base_inode(record.number)};
+                !is_base_inode(record.number),
+            record.is_orphan()};
   }
   TreeUsage get_tree_usage() const { return is_counted ? TreeUsage{block_count, 1} : TreeUsage{}; }
+};
+
+// A last-use time that about a quarter of a tree's entries did not exceed when the tree had
+// `file_count` files. Evictions, uses and new entries only lower that fraction.
+struct EvictionCutoff {
+  Timestamp time = 0;
+  uint32_t file_count = 0;
+
+  // Returns 0 if the pool time has stepped back, or if the tree has lost a fifth of its files,
+  // which may have been the newest.
+  Timestamp get_valid_time(Timestamp now, int64_t current_file_count) const {
+    return time <= now && 5 * current_file_count >= 4 * int64_t{file_count} ? time : 0;
+  }
 };
 
 // Has the key of its tree's CacheTreeRecord, but with the name kName.
 struct CacheUsageRecord {
   static constexpr std::string_view kName = "u";
 
-  CacheTreeRecord header{.name_length = kName.size()};
-  std::array<char, 16> name{kName[0]};
+  CacheTreeRecord header{.name_length = kName.size()};  // Has the cutoff's time for a budget.
+  std::array<char, 4> name{kName[0]};
+  uint32_t cutoff_file_count = 0;
+  Timestamp recount_start_time = 0;  // Of the latest recount that a round has started.
   // Lacks what the hosts have not reported yet, so a count can be negative.
   TreeUsage usage{};
   Timestamp recount_time = 0;  // The end of the latest recount.
@@ -67,6 +84,13 @@ struct CacheUsageRecord {
   CacheCounts counts{};
   std::array<char, 48> label{};  // Padded with NUL.
 
+  EvictionCutoff get_cutoff() const {
+    return {static_cast<Timestamp>(header.max_block_count), cutoff_file_count};
+  }
+  void set_cutoff(const EvictionCutoff& cutoff) {
+    header.max_block_count = cutoff.time;
+    cutoff_file_count = cutoff.file_count;
+  }
   // Returns the sum, unless a recount has followed `change_time`, the host's latest change. A
   // recount after `now` is from before the pool time stepped back.
   TreeUsage add_unreported_usage(const TreeUsage& unreported_usage, Timestamp change_time,

@@ -71,6 +71,8 @@ struct PoolContext {
   // For a tool that removes what it finds damaged. All reads are verified, and a page that the
   // primary cannot repair gives EAGAIN instead of a corruption error. Set before any connection.
   bool requires_verified_reads = false;
+  // About the units that the reservations of this incarnation's workers could return.
+  PerHeap<std::atomic<int64_t>> reserved_unit_counts;
   std::atomic<bool> is_fenced = false;
   // Set by an operation that has found the host record expired and renews the lease itself. The
   // heartbeat would then see a live record, and miss that reclaimers may have ignored the hazard

@@ -18,7 +18,7 @@ set_target_properties(poolfs_simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJ
 poolfs_add_test(simulation_test LIBRARIES poolfs_simulated_cluster)
 # The scripted tests again, with files that have execute bits. See make_create().
 gtest_discover_tests(simulation_test TEST_SUFFIX /Executables
-                     TEST_FILTER "-*RandomSimulationTest.*:*Distributed*:*PlacementTest.*:WriteBurstTest.*"
+                     TEST_FILTER "-*RandomSimulationTest.*:*Distributed*:*PlacementTest.*:WriteBurstTest.*:*LruEvictionTest.*"
                      DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                      PROPERTIES LABELS simulation TIMEOUT 610
                                 ENVIRONMENT POOLFS_SIMULATION_EXECUTABLES=1)

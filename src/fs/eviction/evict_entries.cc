@@ -203,6 +203,7 @@ class GroupRemoval {
     context_.effects.usage_changes.add_change(tree_.index, TreeUsage{} - result_.tree_change);
     // The caller frees the orphans itself.
     context_.effects.slot_to_reclaim.reset();
+    context_.effects.orphan_growth.reset();
     return result_;
   }
 

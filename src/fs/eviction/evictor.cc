@@ -74,6 +74,15 @@ void Evictor::wait_while_throttled(const std::stop_token& stop_token) {
   throttle_.delay_write(volume_.get_environment(), stop_token);
 }
 
+Result<void> Evictor::publish_transient_space(const std::stop_token& stop_token) {
+  if (!volume_.has_budgets()) return {};
+  return volume_.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
+    return transient_publisher_.publish_counts(
+        connection, count_own_transient_units(connection, volume_.get_orphans()),
+        volume_.get_membership().get_host_count());
+  });
+}
+
 Result<std::vector<CacheTree>> Evictor::load_trees(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   TreeIndexCache cache = index_cache_;
@@ -127,6 +136,7 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
         compute_reservation(total, report.excess, report.backlog, limit, host_count_);
     state.usage = total - report.reservation;
     report.stored_usage = state.usage;
+    state.set_cutoff(sampler_.select_cutoff(*current, total.file_count));
     for (size_t index = 0; index < counts.size(); ++index) {
       state.counts[index] += counts[index] - reported_counts[index];
     }
@@ -228,7 +238,8 @@ Result<TreeUsage> Evictor::update_pressure_limit(const std::stop_token& stop_tok
   }
   const TreeUsage limit =
       TRY(volume_.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
-        return refresh_pressure_limit(connection, usages, volume_.get_clock().get_time(), max_age);
+        return refresh_pressure_limit(connection, volume_.get_orphans(), usages,
+                                      volume_.get_clock().get_time(), max_age);
       }));
   volume_.get_tree_counters().set_pressure_block_limit(limit.block_count);
   return limit;
@@ -273,6 +284,7 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
   const bool can_evict =
       !volume_.is_read_only() && std::ranges::any_of(trees, &CacheTree::has_budget);
   volume_.set_has_budgets(can_evict);
+  TRY(publish_transient_space(stop_token));
   if (is_scheduled) schedule_next_round(can_evict);
   const nanoseconds poll_interval =
       is_scheduled ? std::max(kPollIntervalPerLine * get_usage_line_count(layout), kMinPollInterval)
@@ -360,6 +372,7 @@ Result<void> Evictor::run_rounds(const std::stop_token& stop_token, bool is_sche
   if (std::exchange(failed_host_count_, failed_host_count) != failed_host_count) {
     volume_.get_tree_counters().request_recount();
   }
+  TRY(publish_transient_space(stop_token));
   const auto needs_round = [&] {
     const TreeCounters& counters = volume_.get_tree_counters();
     return is_scheduled ? is_round_due()

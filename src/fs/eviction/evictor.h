@@ -29,6 +29,7 @@
 #include "fs/eviction/tree_walker.h"
 #include "fs/eviction/write_throttle.h"
 #include "fs/state/tree_counters.h"
+#include "fs/usage/transient_space.h"
 #include "fs/usage/tree_records.h"
 #include "host/worker/worker_pool.h"
 
@@ -58,6 +59,8 @@ class Evictor {
   Result<void> run_rounds(const std::stop_token& stop_token, bool is_scheduled);
   // Delays new data while this host has a large backlog. The caller holds no worker.
   void wait_while_throttled(const std::stop_token& stop_token);
+  // Tells the other hosts of a large change in this host's transient space.
+  Result<void> publish_transient_space(const std::stop_token& stop_token);
   // Reports all usage, and reserves nothing.
   Result<void> report_final_usage();
   // Walks the whole tree, and stores its usage.
@@ -100,10 +103,10 @@ class Evictor {
     std::chrono::nanoseconds start_time{};
     bool has_recounted = false;
   };
-  // What a reservation has left of the oldest part of a sample.
+  // What a reservation has left of the candidates that are no newer than `cutoff`.
   struct KeptCandidates {
     InodeNumber root{};
-    std::chrono::nanoseconds sample_time{};
+    EvictionCutoff cutoff;
     std::vector<EvictionCandidate> candidates;
   };
   enum class RecountStart { kNever, kWhenDue, kAtOnce };
@@ -152,8 +155,6 @@ class Evictor {
   Result<TreeUsage> evict_reservation(const std::stop_token& stop_token, const CacheTree& tree,
                                       const TreeUsage& limit, const Report& report,
                                       size_t thread_count);
-  // Returns the partition that is too full to wait for the eviction of old entries elsewhere.
-  Result<PartitionSet> find_overfull_partition(ReconnectingConnection& connection);
   Result<Recount> start_recount(const std::stop_token& stop_token, uint16_t index);
   Result<void> continue_recount(const std::stop_token& stop_token);
   // Returns true once it has stored the result.
@@ -167,6 +168,7 @@ class Evictor {
   WriteThrottle throttle_;
 
   TreeSampler sampler_{volume_};
+  TransientPublisher transient_publisher_;
 
   std::mutex mutex_;  // Guards the next two members, and is never held during a batch.
   TreeIndexCache index_cache_;

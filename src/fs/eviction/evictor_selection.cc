@@ -1,4 +1,4 @@
-// Which entries a host evicts: the least recently used part of a random sample.
+// Which entries a host evicts: those of a sample that are no newer than the tree's cutoff.
 #include <numeric>
 
 #include "common/thread/parallel_tasks.h"
@@ -10,7 +10,6 @@
 #include "fs/state/orphan_slots.h"
 #include "fs/state/partition_groups.h"
 #include "fs/usage/pressure.h"
-#include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
 namespace {
@@ -21,15 +20,11 @@ constexpr size_t kMaxEvictionsPerSample = 1024;
 // grows with the host count.
 constexpr size_t kMinEvictionsPerHazardScan = 64;
 constexpr size_t kHostsPerEviction = 4;
-// Under pressure, the pool as a whole is 90% full.
-constexpr uint64_t kMaxPartitionPercent = 94;
 // An operation's step in a tree with fewer entries shrinks in proportion, since every writer of
 // every host may take one at the same time.
 constexpr size_t kFullStepEntryCount = 4096;
 // Other hosts may have taken all the oldest candidates of a sample.
 constexpr int kMaxFailedSampleCount = 3;
-// Other hosts may sample and evict a kept candidate meanwhile.
-constexpr std::chrono::seconds kMaxKeptAge{2};
 
 size_t count_candidates(size_t eviction_count) {
   return kCandidatesPerEviction *
@@ -43,11 +38,6 @@ size_t count_needed_candidates(std::span<const EvictionCandidate> candidates, Tr
     target = target - TreeUsage{candidates[count].block_count, 1};
   }
   return count;
-}
-
-// Returns how many of the oldest candidates of `sample` may be evicted.
-size_t count_eligible_candidates(const TreeSample& sample) {
-  return divide_up(sample.candidates.size(), sample.is_complete ? 1 : kCandidatesPerEviction);
 }
 
 // Evicts up to `max_count` of the oldest candidates until they cover `target`, and removes those
@@ -127,23 +117,6 @@ bool Evictor::OperationStep::is_useful(const EvictionCandidate& candidate) const
           (!shortage.lacks_blocks || is_name_in_block));
 }
 
-Result<PartitionSet> Evictor::find_overfull_partition(ReconnectingConnection& connection) {
-  const Layout& layout = volume_.get_layout();
-  if (!layout.is_partitioned() ||
-      volume_.get_tree_counters().get_pressure_block_limit() == kUnlimitedUsage.block_count) {
-    return PartitionSet{};
-  }
-  const auto usages = TRY(load_partition_usage(connection, layout.get_partitions()));
-  std::vector<PartitionIndex> partitions;
-  for (const PartitionIndex partition : layout.get_partitions()) {
-    const Usage& usage = usages[to_integer(partition)][Heap::kData];
-    if (usage.used * 100 > usage.capacity * kMaxPartitionPercent) partitions.push_back(partition);
-  }
-  // The choice is random, since other hosts decide at the same time.
-  if (partitions.empty()) return PartitionSet{};
-  return PartitionSet::make(partitions[connection.generate_random() % partitions.size()]);
-}
-
 Result<TreeUsage> Evictor::evict_reservation(const std::stop_token& stop_token,
                                              const CacheTree& tree, const TreeUsage& limit,
                                              const Report& report, size_t thread_count) {
@@ -159,26 +132,29 @@ Result<TreeUsage> Evictor::evict_reservation(const std::stop_token& stop_token,
   const auto evict_part = [&](std::span<EvictionCandidate> part) {
     return evict_in_parallel(volume_, stop_token, tree.record, part, thread_count, reservation);
   };
+  bool has_walked = false;
+  bool has_uniform_sample = false;
   const auto evict_sample = [&]() -> Result<TreeUsage> {
     const TreeUsage written_usage =
         volume_.get_tree_counters().get_entry(tree.get_index()).get_usage();
-    const PartitionSet partitions = TRY(volume_.run_with_connection(
-        stop_token, std::bind_front(&Evictor::find_overfull_partition, this)));
-    const std::chrono::nanoseconds now = volume_.get_environment().get_monotonic_time();
     KeptCandidates kept = std::exchange(kept_candidates_[tree.get_index()], {});
-    if (kept.root != tree.record.root || now - kept.sample_time > kMaxKeptAge ||
-        !partitions.empty())
+    if (kept.root != tree.record.root ||
+        kept.cutoff.get_valid_time(volume_.get_clock().get_time(), usage.file_count) !=
+            kept.cutoff.time) {
       kept = {};
+    }
     TreeSample sample;
     if (count_needed_candidates(kept.candidates, report.reservation) == kept.candidates.size()) {
+      const SampleRequest request{.candidate_count = count_candidates(eviction_count),
+                                  .file_count = usage.file_count,
+                                  .must_be_uniform = std::exchange(has_walked, true)};
       sample = TRY(volume_.run_with_worker(WorkerKind::kReader, stop_token, [&](const auto& lease) {
-        return sampler_.take_sample(
-            lease.worker, tree.record,
-            {count_candidates(eviction_count), usage.file_count, partitions});
+        return sampler_.take_sample(lease.worker, tree, request);
       }));
+      has_uniform_sample = sample.is_uniform || sample.is_complete;
       if (sample.is_complete) kept = {};
       kept.root = tree.record.root;
-      kept.sample_time = now;
+      kept.cutoff = sample.cutoff;
     }
     const TreeUsage target = sample.is_complete
                                  ? (sample.usage - limit).clamp_counts({}, report.reservation)
@@ -190,15 +166,16 @@ Result<TreeUsage> Evictor::evict_reservation(const std::stop_token& stop_token,
       reservation.take_usage();
       return TreeUsage{};
     }
-    const size_t eligible_count = count_eligible_candidates(sample) + kept.candidates.size();
+    const size_t eligible_count =
+        kept.candidates.size() +
+        (sample.is_complete ? sample.candidates.size() : count_old_candidates(sample));
     // The kept ones come first, so that none stays for longer than one further sample.
     std::ranges::move(sample.candidates, std::back_inserter(kept.candidates));
     std::span<EvictionCandidate> untried = kept.candidates;
     const TreeUsage evicted =
         TRY(evict_oldest_candidates(untried, eligible_count, target, evict_part));
     const size_t tried_count = kept.candidates.size() - untried.size();
-    if (evicted.file_count > 0 && !sample.is_complete && partitions.empty() &&
-        tried_count < eligible_count) {
+    if (evicted.file_count > 0 && !sample.is_complete && tried_count < eligible_count) {
       kept.candidates.resize(eligible_count);
       kept.candidates.erase(kept.candidates.begin(),
                             kept.candidates.begin() + static_cast<ptrdiff_t>(tried_count));
@@ -214,11 +191,10 @@ Result<TreeUsage> Evictor::evict_reservation(const std::stop_token& stop_token,
     if (!current || current->state.recount_time != report.recount_time) reservation.take_usage();
     return evicted;
   };
-  const bool has_kept_candidates = !kept_candidates_[tree.get_index()].candidates.empty();
   Result<TreeUsage> evicted = evict_sample();
-  // Only a new sample shows that nothing can be evicted.
-  if (has_kept_candidates && evicted && evicted->file_count == 0 &&
-      reservation.get_usage() == report.reservation)
+  // Only a uniform sample shows that nothing can be evicted.
+  while (evicted && evicted->file_count == 0 && !has_uniform_sample &&
+         reservation.get_usage() == report.reservation)
     evicted = evict_sample();
   const TreeUsage remainder = reservation.get_usage();
   release_reservation(tree, remainder);
@@ -272,7 +248,7 @@ Result<std::span<const EvictionCandidate>> Evictor::reserve_candidates(
   return candidates.first(TRY(std::move(count)));
 }
 
-// A sample is bounded, and can miss the few entries among many other files.
+// A sample can miss the few entries that are closed, and that free what the operation lacks.
 Result<bool> Evictor::evict_any_entry(const OperationStep& step, const CacheTree& tree) {
   TreeWalker walker(volume_, tree.record);
   TRY(walker.restart_walk(step.writer.worker));
@@ -298,14 +274,17 @@ Result<bool> Evictor::evict_from_tree(const OperationStep& step, const CacheTree
                                       std::optional<int64_t> protected_size) {
   using Candidates = std::span<const EvictionCandidate>;
   for (int failed_count = 0; failed_count < kMaxFailedSampleCount; ++failed_count) {
-    TreeSample sample =
-        TRY(sampler_.take_sample(step.writer.worker, tree.record,
-                                 {count_candidates(step.file_count),
-                                  get_known_usage(tree).file_count, step.shortage.partitions}));
+    TreeSample sample = TRY(
+        sampler_.take_sample(step.writer.worker, tree,
+                             {count_candidates(step.file_count), get_known_usage(tree).file_count,
+                              step.shortage.partitions, /*must_be_uniform=*/failed_count > 0}));
     std::erase_if(sample.candidates, std::not_fn(std::bind_front(&OperationStep::is_useful, step)));
-    // Treat the sample as partial, which limits this step to its oldest part. The operation's
-    // need is unknown, and `file_count` could empty a small tree.
-    const bool is_complete = std::exchange(sample.is_complete, false);
+    const bool is_complete = sample.is_complete;
+    // Without an old candidate, only newer ones free what the operation lacks. The step is limited
+    // to the oldest of them: the operation's need is unknown, and could empty a small tree.
+    size_t eligible_count = is_complete ? 0 : count_old_candidates(sample);
+    if (eligible_count == 0)
+      eligible_count = divide_up(sample.candidates.size(), kCandidatesPerEviction);
     const size_t entry_count = std::max<int64_t>(
         std::ssize(sample.candidates), is_complete ? 0 : get_known_usage(tree).file_count);
     const size_t step_size = divide_up(step.file_count * std::min(entry_count, kFullStepEntryCount),
@@ -326,9 +305,7 @@ Result<bool> Evictor::evict_from_tree(const OperationStep& step, const CacheTree
       return result;
     };
     std::span<EvictionCandidate> candidates = sample.candidates;
-    if (TRY(evict_oldest_candidates(candidates, count_eligible_candidates(sample), target,
-                                    evict_part))
-            .file_count > 0)
+    if (TRY(evict_oldest_candidates(candidates, eligible_count, target, evict_part)).file_count > 0)
       return true;
     if (is_protected || (is_complete && sample.candidates.empty())) return false;
   }
@@ -341,9 +318,6 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
                                           size_t file_count) {
   if (volume_.is_read_only() || (scope == EvictionScope::kOwnTree && consumer.tree == 0))
     return false;
-  const auto tree_word =
-      find_recent_word(writer.worker.connection, volume_.get_layout().get_cache_tree_word());
-  if (tree_word && tree_word->value == 0) return false;
   std::vector<CacheTree> trees = TRY(load_trees(stop_token));
   std::erase_if(trees, [](const CacheTree& tree) { return !tree.has_budget(); });
   if (trees.empty()) return false;

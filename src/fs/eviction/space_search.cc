@@ -7,6 +7,7 @@
 #include "fs/listing/overflow_trees.h"
 #include "fs/reclaim/reclaim.h"
 #include "host/worker/removal_log.h"
+#include "txn/read_cache/recent_word.h"
 
 namespace poolfs {
 namespace {
@@ -14,8 +15,8 @@ namespace {
 // Each step takes twice as many orphans as the previous one. Smaller steps fragment the data heap.
 constexpr size_t kFirstStepSize = 96;
 constexpr size_t kFirstEvictionStepSize = 32;
-// With over 1 / kScannedFreeDivisor of the blocks free, a bitmap scan precedes a second step.
-constexpr uint64_t kScannedFreeDivisor = 32;
+// If other hosts have this fraction of a heap in transient units, their orphans precede eviction.
+constexpr double kMinTransientFraction = 1.0 / 32;
 
 // Each retry_*() returns true once the operation has its result.
 class SpaceSearch {
@@ -68,6 +69,7 @@ class SpaceSearch {
   Result<bool> retry_with_each_source() {
     if ((TRY(return_reservations(volume_, stop_token_, exhausted_heaps_)) && retry_operation()) ||
         TRY(retry_with_orphans(volume_.get_orphans().copy_slots())) ||
+        (TRY(has_transient_space_on_other_hosts()) && TRY(retry_with_all_orphans())) ||
         TRY(retry_with_eviction(EvictionScope::kUnprotectedTrees)) ||
         (std::exchange(skips_full_scan_, false) && retry_operation()) ||
         TRY(retry_with_all_orphans()) || TRY(retry_with_retained_names()) ||
@@ -105,27 +107,32 @@ class SpaceSearch {
     return false;
   }
 
+  // Sends no batch.
+  bool may_have_trees() const {
+    const auto word =
+        find_recent_word(writer_.worker.connection, volume_.get_layout().get_cache_tree_word());
+    return !word || word->value != 0;
+  }
+
   Result<bool> retry_with_eviction(EvictionScope scope) {
+    if (!may_have_trees()) return false;
     Evictor& evictor = volume_.get_evictor();
     for (size_t step_size = kFirstEvictionStepSize; TRY(evictor.evict_for_operation(
              stop_token_, writer_, consumer_, scope,
              {exhausted_heaps_[Heap::kData], get_partitions()}, step_size));
          step_size = std::min(2 * step_size, kSlotsPerHazardScan)) {
       if (retry_operation()) return true;
-      // The random probes can miss free blocks that are adjacent, and each miss doubles the step.
-      if (skips_full_scan_ && exhausted_heaps_[Heap::kData] && TRY(has_many_free_blocks())) {
-        skips_full_scan_ = false;
-        if (retry_operation()) return true;
-      }
     }
     return false;
   }
 
-  Result<bool> has_many_free_blocks() const {
-    const auto usages = TRY(load_partition_usage(writer_.worker.connection, get_partitions()));
-    return std::ranges::all_of(usages, [](const PerHeap<Usage>& usage) {
-      const Usage& blocks = usage[Heap::kData];
-      return blocks.capacity - blocks.used > blocks.capacity / kScannedFreeDivisor;
+  Result<bool> has_transient_space_on_other_hosts() const {
+    if (!may_have_trees()) return false;  // No host has published it.
+    ReconnectingConnection& connection = writer_.worker.connection;
+    const UnitCounts counts = TRY(load_other_transient_units(connection));
+    return std::ranges::any_of(kHeaps, [&](Heap heap) {
+      const auto capacity = static_cast<double>(connection.get_pool_context().get_capacity(heap));
+      return exhausted_heaps_[heap] && counts[heap] >= kMinTransientFraction * capacity;
     });
   }
 

@@ -14,8 +14,19 @@ constexpr int64_t kMinFilesPerCandidate = 2;
 constexpr std::chrono::seconds kMaxSearchAge{20};
 // TreeState::oldest_uses has the time of the candidate at 1 / this of a sample.
 constexpr size_t kOldestUseDivisor = 6;
+// The cutoff is the first quartile of at least 384 entries. It is above the tree's median with a
+// probability below 1e-22.
+constexpr size_t kCutoffDivisor = 4;
+// A walk suffices if at least 1 / this of its candidates are no newer than the cutoff.
+constexpr size_t kMinOldDivisor = 8;
 
 }  // namespace
+
+size_t count_old_candidates(const TreeSample& sample) {
+  return std::ranges::upper_bound(sample.candidates, sample.cutoff.time, {},
+                                  &EvictionCandidate::last_use_time) -
+         sample.candidates.begin();
+}
 
 void TreeSampler::forget_trees() {
   const std::scoped_lock lock(mutex_);
@@ -97,8 +108,8 @@ Result<TreeSample> TreeSampler::sample_partitions(Worker& worker, const CacheTre
   return sample;
 }
 
-Result<TreeSample> TreeSampler::take_sample(Worker& worker, const CacheTreeRecord& tree,
-                                            const SampleRequest& request) {
+Result<TreeSample> TreeSampler::propose_candidates(Worker& worker, const CacheTreeRecord& tree,
+                                                   const SampleRequest& request) {
   const Layout& layout = volume_.get_layout();
   const bool is_restricted =
       !request.partitions.empty() && request.partitions != layout.get_partitions();
@@ -109,6 +120,43 @@ Result<TreeSample> TreeSampler::take_sample(Worker& worker, const CacheTreeRecor
     if (!sample.candidates.empty()) return sample;
   }
   return continue_walk(worker, tree, std::nullopt, request.candidate_count);
+}
+
+EvictionCutoff TreeSampler::select_cutoff(const CacheTree& tree, int64_t file_count) {
+  const Timestamp now = volume_.get_clock().get_time();
+  const std::scoped_lock lock(mutex_);
+  const auto state = trees_.find(tree.record.root);
+  // The first of equal elements is selected, so an invalid cutoff never is.
+  return std::ranges::max(
+      {EvictionCutoff{}, tree.state.get_cutoff(),
+       state == trees_.end() ? EvictionCutoff{} : state->second.cutoff},
+      {}, [&](const EvictionCutoff& cutoff) { return cutoff.get_valid_time(now, file_count); });
+}
+
+Result<TreeSample> TreeSampler::take_sample(Worker& worker, const CacheTree& tree,
+                                            const SampleRequest& request) {
+  TreeSample proposal = TRY(propose_candidates(worker, tree.record, request));
+  if (proposal.is_complete) return proposal;
+  proposal.cutoff = select_cutoff(tree, request.file_count);
+  const size_t old_count = count_old_candidates(proposal);
+  if (!request.must_be_uniform && old_count > 0 &&
+      old_count * kMinOldDivisor >= proposal.candidates.size()) {
+    proposal.candidates.resize(old_count);
+    return proposal;
+  }
+  TreeSample sample =
+      TRY(TreeWalker(volume_, tree.record)
+              .take_uniform_sample(worker, request.candidate_count, request.file_count));
+  if (sample.candidates.empty()) return sample;
+  sample.cutoff = {sample.candidates[(sample.candidates.size() - 1) / kCutoffDivisor].last_use_time,
+                   static_cast<uint32_t>(std::clamp<int64_t>(request.file_count, 0, UINT32_MAX))};
+  if (!sample.is_complete) {
+    std::ranges::move(proposal.candidates, std::back_inserter(sample.candidates));
+    sort_by_last_use(sample.candidates);
+  }
+  const std::scoped_lock lock(mutex_);
+  trees_[tree.record.root].cutoff = sample.cutoff;
+  return sample;
 }
 
 }  // namespace poolfs

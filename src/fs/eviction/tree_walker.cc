@@ -4,16 +4,15 @@
 
 #include "fs/cache_tree/cache_trees.h"
 #include "fs/directory/listing_pages.h"
-#include "fs/eviction/inode_lookup.h"
 
 namespace poolfs {
 namespace {
 
 // An older walk lacks too many of the pages that the tree has gained since.
 constexpr std::chrono::seconds kMaxWalkAge{20};
-// A new walk spreads its sample over this many steps, so that it does not favor shallow files.
-constexpr size_t kInitialStepCount = 8;
 constexpr size_t kMaxStepCount = 64;
+// A step takes 1 / this of a sample's leaves more than it lacks, since leaves vary in size.
+constexpr size_t kExtraLeafDivisor = 8;
 constexpr size_t kMinNodesPerStep = 32;
 constexpr size_t kNodesPerCountStep = 512;
 constexpr size_t kNamesPerLeaf = 12;
@@ -21,36 +20,6 @@ constexpr size_t kNamesPerLeaf = 12;
 constexpr size_t kMaxNamesPerCandidate = 16;
 // A directory with fewer names for each subdirectory is read early, in order to find those.
 constexpr size_t kMaxNamesPerSubdirectory = 64;
-
-// A batch of reads and loads that owns their outputs.
-class ReadBatch {
- public:
-  template <typename Value>
-  const Value& add_read(PoolOffset offset) {
-    return view_as_array<Value>(add_bytes(offset, sizeof(Value))).front();
-  }
-  std::span<const std::byte> add_bytes(PoolOffset offset, size_t size) {
-    const std::span output(static_cast<std::byte*>(arena_.allocate(size, alignof(Word))), size);
-    operations_.push_back(PoolOperation::make_read(offset, output));
-    return output;
-  }
-  // A word that is not clean holds its old or its new value, and either will do.
-  std::span<const Word> add_words(PoolOffset address, size_t count = 1) {
-    const std::span output(static_cast<Word*>(arena_.allocate(count * kWordSize, alignof(Word))),
-                           count);
-    operations_.push_back(PoolOperation::make_load(address, output));
-    return output;
-  }
-  // The outputs of earlier batches stay valid.
-  Result<void> execute_batch(ReconnectingConnection& connection) {
-    auto operations = std::exchange(operations_, {});
-    return operations.empty() ? Result<void>() : connection.execute_reads(operations);
-  }
-
- private:
-  std::pmr::monotonic_buffer_resource arena_;
-  std::vector<PoolOperation> operations_;
-};
 
 template <typename Node>
 std::vector<Node> take_random_nodes(ReconnectingConnection& connection, std::vector<Node>& nodes,
@@ -129,12 +98,6 @@ bool has_many_subdirectories(std::span<const std::span<const Word>> shards,
 }
 
 }  // namespace
-
-struct TreeWalker::Child {
-  const Directory* directory = nullptr;
-  DecodedName name;
-  LocatedInode inode;
-};
 
 void TreeWalker::add_page(ReconnectingConnection& connection, PageQueue& queue, Page page,
                           bool keeps_key) const {
@@ -287,7 +250,6 @@ Result<std::vector<TreeWalker::Page>> TreeWalker::take_leaves(ReconnectingConnec
 
 Result<void> TreeWalker::visit_leaves(Worker& worker, size_t directory_leaf_count,
                                       size_t file_leaf_count, TreeSample& sample) {
-  const Layout& layout = volume_->get_layout();
   std::vector<Page> pages = TRY(take_leaves(worker.connection, file_pages_, file_leaf_count));
   if (directories_.size() < directory_leaf_count) {
     std::ranges::move(TRY(take_leaves(worker.connection, directory_pages_, directory_leaf_count)),
@@ -296,32 +258,14 @@ Result<void> TreeWalker::visit_leaves(Worker& worker, size_t directory_leaf_coun
   ReadBatch batch;
   const auto slots = TRY(load_page_slots(worker.connection, batch, pages));
 
-  std::vector<std::tuple<const Directory*, std::span<const std::byte>, const uint32_t*>> names;
+  std::vector<NameReference> references;
   for (size_t index = 0; index < pages.size(); ++index) {
-    const Page& page = pages[index];
     for (const Word& slot : slots[index]) {
-      if ((slot.value & kHasRecord) == 0) continue;
-      const RecordReference reference(slot.value);
-      const auto offset = reference.locate(layout);
-      if (!offset) continue;
-      const bool has_hint = reference.get_size() <= kInodeSlotHintOffset;
-      const auto bytes =
-          batch.add_bytes(*offset, has_hint ? kSmallRecordSize : reference.get_size());
-      names.emplace_back(
-          page.directory.get(), bytes.first(reference.get_size()),
-          has_hint ? view_as_array<uint32_t>(bytes.subspan(kInodeSlotHintOffset)).data() : nullptr);
+      if ((slot.value & kHasRecord) != 0)
+        references.emplace_back(pages[index].directory.get(), RecordReference(slot.value));
     }
   }
-  TRY(batch.execute_batch(worker.connection));
-
-  std::vector<Child> children;
-  for (const auto& [directory, bytes, slot_hint] : names) {
-    const auto name = decode_name(bytes);
-    if (!name || name->record.parent != directory->record.number) continue;
-    if (name->record.inode == kNoInode) continue;
-    const bool is_hint_valid = slot_hint != nullptr && *slot_hint < layout.get_table_word_count();
-    children.push_back({directory, *name, {{}, SlotIndex{is_hint_valid ? *slot_hint : 0}}});
-  }
+  std::vector<Child> children = TRY(read_names(worker.connection, batch, references));
   TRY(load_inodes(worker, children));
   // A count must not miss a name whose file was just replaced: that host reports only the
   // difference.
@@ -330,6 +274,33 @@ Result<void> TreeWalker::visit_leaves(Worker& worker, size_t directory_leaf_coun
       child.inode = TRY(find_current_inode(worker.txn, child.name));
   }
   return visit_children(worker, children, sample);
+}
+
+Result<std::vector<TreeWalker::Child>> TreeWalker::read_names(
+    ReconnectingConnection& connection, ReadBatch& batch,
+    std::span<const NameReference> references) {
+  const Layout& layout = connection.get_layout();
+  std::vector<std::tuple<const Directory*, std::span<const std::byte>, const uint32_t*>> names;
+  for (const auto& [directory, reference] : references) {
+    const auto offset = reference.locate(layout);
+    if (!offset) continue;
+    const bool has_hint = reference.get_size() <= kInodeSlotHintOffset;
+    const auto bytes = batch.add_bytes(*offset, has_hint ? kSmallRecordSize : reference.get_size());
+    names.emplace_back(
+        directory, bytes.first(reference.get_size()),
+        has_hint ? view_as_array<uint32_t>(bytes.subspan(kInodeSlotHintOffset)).data() : nullptr);
+  }
+  TRY(batch.execute_batch(connection));
+
+  std::vector<Child> children;
+  for (const auto& [directory, bytes, slot_hint] : names) {
+    const auto name = decode_name(bytes);
+    if (!name || name->record.inode == kNoInode) continue;
+    if (directory != nullptr && name->record.parent != directory->record.number) continue;
+    const bool is_hint_valid = slot_hint != nullptr && *slot_hint < layout.get_table_word_count();
+    children.push_back({directory, *name, {{}, SlotIndex{is_hint_valid ? *slot_hint : 0}}});
+  }
+  return children;
 }
 
 // Follows the slot hints, and looks up the inodes whose hint is wrong.
@@ -462,12 +433,9 @@ Result<TreeSample> TreeWalker::take_sample(Worker& worker, size_t candidate_coun
       step = 0;
     }
     TRY(expand_directories(worker, std::max(leaf_count, kMinNodesPerStep)));
-    const bool is_initial =
-        has_restarted && step < kInitialStepCount && has_unvisited_directories();
     const size_t missing_leaf_count = divide_up(candidate_count - candidates.size(), kNamesPerLeaf);
-    const size_t min_leaf_count = divide_up(leaf_count, kInitialStepCount);
     TRY(visit_leaves(worker, std::max(leaf_count / 4, kMinNodesPerStep),
-                     is_initial ? min_leaf_count : missing_leaf_count + min_leaf_count, sample));
+                     missing_leaf_count + divide_up(leaf_count, kExtraLeafDivisor), sample));
   }
   sample.is_complete = has_restarted && is_finished();
   sort_by_last_use(candidates);

@@ -11,6 +11,8 @@
 #include <unordered_set>
 
 #include "format/cache_usage.h"
+#include "fs/eviction/inode_lookup.h"
+#include "fs/eviction/read_batch.h"
 #include "host/worker/worker.h"
 
 namespace poolfs {
@@ -45,6 +47,8 @@ struct TreeSample {
   uint64_t name_count = 0;
   std::vector<CountedFile> counted_files;  // Only from count_next_files().
   bool is_complete = false;                // It covers the whole tree.
+  bool is_uniform = false;                 // It includes a uniform sample of the whole tree.
+  EvictionCutoff cutoff;                   // Only from TreeSampler.
 };
 
 // Puts the least recently used first, and removes duplicates.
@@ -79,8 +83,12 @@ class TreeWalker {
   // Returns the next files. Walks depth first, so that few references become stale.
   Result<TreeSample> count_next_files(Worker& worker);
   // Returns about `candidate_count` candidates, least recently used first. Continues the walk of
-  // the previous call, and restarts it when needed.
+  // the previous call, and restarts it when needed. It favors the directories that it finds first.
   Result<TreeSample> take_sample(Worker& worker, size_t candidate_count);
+  // Returns at least `candidate_count` candidates or all, least recently used first. Each entry is
+  // equally likely to be among them. `file_count` is an estimate that only affects the cost.
+  Result<TreeSample> take_uniform_sample(Worker& worker, size_t candidate_count,
+                                         int64_t file_count);
 
  private:
   struct Page {
@@ -96,7 +104,13 @@ class TreeWalker {
     }
   };
   using PageQueue = std::priority_queue<Page, std::vector<Page>, std::greater<>>;
-  struct Child;
+  struct Child {
+    const Directory* directory = nullptr;
+    DecodedName name;
+    LocatedInode inode;
+  };
+  // The directory is null if it is unknown.
+  using NameReference = std::pair<const Directory*, RecordReference>;
 
   bool has_unvisited_directories() const {
     return !directories_.empty() || !directory_pages_.empty();
@@ -113,8 +127,15 @@ class TreeWalker {
                                         size_t count);
   Result<void> visit_leaves(Worker& worker, size_t directory_leaf_count, size_t file_leaf_count,
                             TreeSample& sample);
+  // Omits whiteouts and other kinds of records. The names refer to the outputs of `batch`.
+  static Result<std::vector<Child>> read_names(ReconnectingConnection& connection, ReadBatch& batch,
+                                               std::span<const NameReference> references);
   static Result<void> load_inodes(Worker& worker, std::span<Child> children);
   Result<void> visit_children(Worker& worker, std::span<Child> children, TreeSample& sample);
+  // Adds the tree's names in `bucket_count` buckets of each partition, from `first_bucket` on.
+  Result<void> visit_buckets(Worker& worker, uint64_t first_bucket, uint64_t bucket_count,
+                             TreeSample& sample);
+  Result<TreeSample> sample_whole_tree(Worker& worker, size_t candidate_count);
 
   Volume* volume_;
   CacheTreeRecord tree_;

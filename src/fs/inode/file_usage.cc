@@ -19,9 +19,10 @@ Result<uint64_t> load_max_file_blocks(Context& context, uint16_t tree, uint64_t 
     if (std::cmp_greater(block_count, pressure_limit / 2)) {
       const TreeUsage usage =
           TRY(load_cache_tree(context.txn, tree)).value_or(CacheTree{}).state.usage;
-      pressure_limit = std::max(
-          pressure_limit,
-          compute_pressure_limit(TRY(load_heap_usage(connection)), {&usage, 1}).block_count);
+      pressure_limit =
+          std::max(pressure_limit,
+                   TRY(load_pressure_limit(connection, context.volume.get_orphans(), {&usage, 1}))
+                       .block_count);
     }
     limit = std::min<uint64_t>(limit, pressure_limit);
   }
@@ -82,6 +83,19 @@ Result<void> count_usage_change(Context& context, Inode& inode) {
     return {};
   }
   return check_file_size(context, record.cache_tree, record.block_count);
+}
+
+void count_orphan_change(Context& context, const Inode& inode, const StoredUsage& old_usage) {
+  CommitEffects& effects = context.effects;
+  const SlotIndex slot = inode.entry.slot;
+  if (!inode.record.is_orphan()) {
+    if (old_usage.is_orphan) effects.linked_slot = slot;
+    return;
+  }
+  const uint32_t old_count = old_usage.is_orphan ? old_usage.block_count : 0;
+  if (old_usage.is_orphan && inode.record.block_count <= old_count) return;
+  if (!effects.orphan_growth || effects.orphan_growth->slot != slot) effects.orphan_growth = {slot};
+  effects.orphan_growth->block_count += inode.record.block_count - old_count;
 }
 
 Result<void> check_file_size(Context& context, uint16_t tree, uint64_t block_count) {

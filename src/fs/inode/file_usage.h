@@ -17,6 +17,9 @@ namespace poolfs {
 // attempt's changes. Fails with EFBIG if the file grows beyond half of its tree's limit.
 Result<void> count_usage_change(Context& context, Inode& inode);
 
+// For store_inode(), once `inode` has a slot: records how the attempt changes the space in orphans.
+void count_orphan_change(Context& context, const Inode& inode, const StoredUsage& old_usage);
+
 // Fails with EFBIG if `block_count` exceeds half of the limit of `tree`.
 Result<void> check_file_size(Context& context, uint16_t tree, uint64_t block_count);
 

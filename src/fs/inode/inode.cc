@@ -200,10 +200,13 @@ void prefetch_next_inode(Context& context, PartitionIndex partition) {
 Result<void> store_inode(Context& context, Inode& inode) {
   if (inode.is_distributed()) [[unlikely]]
     return store_copies(context, inode);
+  const StoredUsage old_usage = inode.stored_usage;
   TRY(count_usage_change(context, inode));
   inode.record.kind =
       inode.record.origin.is_known() ? RecordKind::kInodeWithOrigin : RecordKind::kInode;
-  return store_inode_record(context, inode, std::as_bytes(inode.root));
+  TRY(store_inode_record(context, inode, std::as_bytes(inode.root)));
+  count_orphan_change(context, inode, old_usage);
+  return {};
 }
 
 Result<void> store_inode_record(Context& context, Inode& inode, std::span<const std::byte> suffix) {

@@ -208,6 +208,8 @@ Result<void> Maintenance::run_reclaimer(const std::stop_token& stop_token) {
   if (volume_.is_remote())
     TRY(translate_worker_result(volume_.get_workers().adjust_reservations(stop_token), stop_token));
   flush_overdue_access_times(volume_, stop_token);
+  // The evictor publishes it too, but either thread can be busy for seconds.
+  TRY(volume_.get_evictor().publish_transient_space(stop_token));
   TRY(reclaim_own_orphans(volume_, stop_token, kGracePeriod));
   const auto now = volume_.get_environment().get_monotonic_time();
   if (now < next_sweep_time_) return {};

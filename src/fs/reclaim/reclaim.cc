@@ -242,6 +242,9 @@ Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop
   TRY(reclaim_scanned_slots(volume, stop_token, TRY(load_slots(volume, stop_token, slots)),
                             progress, &writer));
   volume.add_reclaimed_inodes(progress.finished_count);
+  std::vector<SlotIndex> remaining_slots = progress.deferred_slots;
+  std::ranges::copy(progress.unfinished_slots, std::back_inserter(remaining_slots));
+  volume.get_orphans().discount_orphans(slots, std::move(remaining_slots));
   return progress;
 }
 
@@ -253,8 +256,10 @@ Result<void> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_tok
   std::vector<SlotIndex> slots = queue.take_due(now, grace_period);
   if (volume.get_layout().is_partitioned() && grace_period.count() > 0)
     postpone_recently_scanned(volume, now, slots);
-  TRY(reclaim_slots(volume, stop_token, std::move(slots), progress));
+  const Result<void> result = reclaim_slots(volume, stop_token, slots, progress);
+  queue.discount_orphans(slots, progress.deferred_slots);
   for (const SlotIndex slot : progress.deferred_slots) queue.push(slot);
+  TRY(result);
   return report_progress(volume, progress);
 }
 

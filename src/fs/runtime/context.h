@@ -1,6 +1,7 @@
 // What the body of an operation receives, and what it returns besides its result.
 #pragma once
 
+#include "fs/state/orphan_slots.h"
 #include "fs/state/shard_states.h"
 #include "fs/state/tree_counters.h"
 #include "host/host.h"
@@ -43,6 +44,8 @@ struct CommitEffects {
   uint64_t written_size = 0;  // Of file data, for the TrafficRecorder.
   ShardTimes shard_times;
   std::optional<SlotIndex> slot_to_reclaim;
+  std::optional<OrphanGrowth> orphan_growth;
+  std::optional<SlotIndex> linked_slot;      // Of an orphan that gets its first name.
   InodeNumber growing_directory = kNoInode;  // It may have to overflow from its partition.
   std::array<SlotLock, 2> shard_locks;       // Held until the commit has ended.
 };

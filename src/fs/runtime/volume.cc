@@ -139,6 +139,10 @@ Result<void> Volume::run_on_worker(const WorkerLease& lease, const Caller& calle
   }
   if (!result) return result;
   tree_counters_.apply_changes(effects.usage_changes, [this] { return get_clock().get_time(); });
+  if (effects.orphan_growth)
+    orphans_.add_orphan_blocks(*effects.orphan_growth,
+                               effects.slot_to_reclaim == effects.orphan_growth->slot);
+  if (effects.linked_slot) orphans_.discount_orphans({&*effects.linked_slot, 1});
   if (effects.slot_to_reclaim) orphans_.push(*effects.slot_to_reclaim);
   outputs.shard_times = effects.shard_times;
   outputs.growing_directory = effects.growing_directory;

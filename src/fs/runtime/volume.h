@@ -97,6 +97,7 @@ class Volume {
   SnapshotCache& get_snapshot_cache() { return services_.get_snapshot_cache(); }
   TreeCounters& get_tree_counters() { return tree_counters_; }
   TrafficRecorder& get_traffic_recorder() { return traffic_recorder_; }
+  bool has_budgets() const { return has_budgets_; }
   void set_has_budgets(bool has_budgets) { has_budgets_ = has_budgets; }
   Evictor& get_evictor() { return services_.get_evictor(); }
   WorkerPool& get_workers() { return membership_.get_workers(); }

@@ -2,18 +2,55 @@
 
 #include <deque>
 #include <mutex>
+#include <unordered_map>
 
+#include "format/cache_usage.h"
 #include "fs/state/orphan_slots.h"
 
 namespace poolfs {
 
 // The table slots whose reclaim bit this host has set, oldest first. It only saves a scan: if the
-// host dies, the sweeps of other hosts find them in the reclaim bitmap. Thread-safe.
+// host dies, the sweeps of other hosts find them in the reclaim bitmap. It also counts the space
+// that this host has put into orphans, which is transient. Thread-safe.
 class OrphanQueue {
  public:
   void push(SlotIndex slot) {
     const std::scoped_lock lock(mutex_);
     newest_.push_back(slot);
+  }
+
+  // Every counted slot is queued, so that its counting ends. `is_pushed` says that the caller
+  // calls push() for it.
+  void add_orphan_blocks(const OrphanGrowth& growth, bool is_pushed) {
+    const std::scoped_lock lock(mutex_);
+    const auto [position, is_new] = counted_orphans_.try_emplace(growth.slot);
+    if (is_new && !is_pushed) newest_.push_back(growth.slot);
+    position->second = {position->second.block_count + growth.block_count};
+    counted_block_count_ += growth.block_count;
+  }
+
+  // Ends the counting of `slots`, whose files have been freed or have got a name. Those among
+  // `remaining_slots` count until they have not grown for about a minute.
+  void discount_orphans(std::span<const SlotIndex> slots,
+                        std::vector<SlotIndex> remaining_slots = {}) {
+    constexpr uint32_t kMaxVisitCount = 128;  // The reclaimer visits each twice a second.
+    std::ranges::sort(remaining_slots);
+    const std::scoped_lock lock(mutex_);
+    for (const SlotIndex slot : slots) {
+      const auto position = counted_orphans_.find(slot);
+      if (position == counted_orphans_.end() ||
+          (std::ranges::binary_search(remaining_slots, slot) &&
+           ++position->second.visit_count < kMaxVisitCount)) {
+        continue;
+      }
+      counted_block_count_ -= position->second.block_count;
+      counted_orphans_.erase(position);
+    }
+  }
+
+  TreeUsage get_counted_usage() {
+    const std::scoped_lock lock(mutex_);
+    return {counted_block_count_, std::ssize(counted_orphans_)};
   }
 
   // Removes and returns the slots that are at least `grace_period` old. A slot's age counts from
@@ -63,7 +100,14 @@ class OrphanQueue {
     std::vector<SlotIndex> slots;
   };
 
+  struct CountedOrphan {
+    int64_t block_count = 0;
+    uint32_t visit_count = 0;  // Since its latest growth.
+  };
+
   std::mutex mutex_;
+  std::unordered_map<SlotIndex, CountedOrphan> counted_orphans_;
+  int64_t counted_block_count_ = 0;
   std::vector<SlotIndex> newest_;
   std::deque<Group> groups_;
   std::array<std::chrono::nanoseconds, kMaxPartitionCount> next_visit_times_{};

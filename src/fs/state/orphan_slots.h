@@ -10,6 +10,12 @@ struct SlotWord {
   Word word;
 };
 
+// The blocks that a transaction adds to an orphan. For a new orphan, those are all of its blocks.
+struct OrphanGrowth {
+  SlotIndex slot{};
+  uint32_t block_count = 0;
+};
+
 // Returns the slots whose bits are set in up to `word_count` words of the reclaim bitmap.
 Result<std::vector<SlotIndex>> scan_reclaim_bitmap(ReconnectingConnection& connection,
                                                    uint64_t first_word = 0,

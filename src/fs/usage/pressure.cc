@@ -8,6 +8,9 @@ namespace {
 constexpr double kTargetFreeFraction = 0.10;
 // With more free space there is no limit, so that unreported usage cannot cause eviction.
 constexpr double kMaxLimitedFreeFraction = 0.15;
+// This much transient space counts as used. A busy pool always has some, and its writes would
+// otherwise have less than kTargetFreeFraction.
+constexpr double kMaxUsedTransientFraction = 0.03;
 constexpr double kProtectedFraction = 0.5;
 // Converts the units of each heap to blocks or files. A listing page is taken to be half full.
 constexpr PerHeap<double> kCountsPerUnit = {{0.5, 1, 1, 8}};
@@ -49,12 +52,16 @@ TreeUsage compute_protected_usage(const PoolContext& pool_context, size_t tree_c
   });
 }
 
-TreeUsage compute_pressure_limit(const PerHeap<Usage>& heaps, std::span<const TreeUsage> trees) {
+TreeUsage compute_pressure_limit(const PerHeap<Usage>& heaps, std::span<const TreeUsage> trees,
+                                 const UnitCounts& transient_counts) {
   return combine_heaps([&](Heap heap) {
     const double capacity = kCountsPerUnit[heap] * static_cast<double>(heaps[heap].capacity);
+    const double transient_count = kCountsPerUnit[heap] * transient_counts[heap];
+    const double available_count =
+        capacity - kCountsPerUnit[heap] * static_cast<double>(heaps[heap].used) + transient_count;
+    if (available_count > kMaxLimitedFreeFraction * capacity) return HUGE_VAL;
     const double free_count =
-        capacity - kCountsPerUnit[heap] * static_cast<double>(heaps[heap].used);
-    if (free_count > kMaxLimitedFreeFraction * capacity) return HUGE_VAL;
+        available_count - std::min(transient_count, kMaxUsedTransientFraction * capacity);
     std::vector<double> sizes(trees.size());
     std::ranges::transform(trees, sizes.begin(), [heap](const TreeUsage& usage) {
       return std::max(static_cast<double>(usage.*get_count_member(heap)), 0.0);
@@ -70,13 +77,29 @@ TreeUsage compute_pressure_limit(const PerHeap<Usage>& heaps, std::span<const Tr
   });
 }
 
+// The usage is loaded before and after the transient units, and the lower one counts. So units that
+// are reserved or freed between two loads are not taken for live ones.
+Result<TreeUsage> load_pressure_limit(ReconnectingConnection& connection, OrphanQueue& orphans,
+                                      std::span<const TreeUsage> trees) {
+  PerHeap<Usage> heaps = TRY(load_heap_usage(connection));
+  if (compute_pressure_limit(heaps, trees) == kUnlimitedUsage) return kUnlimitedUsage;
+  UnitCounts transient_counts = TRY(load_other_transient_units(connection));
+  const UnitCounts own_counts = count_own_transient_units(connection, orphans);
+  const PerHeap<Usage> later_heaps = TRY(load_heap_usage(connection));
+  for (const Heap heap : kHeaps) {
+    transient_counts[heap] += own_counts[heap];
+    heaps[heap].used = std::min(heaps[heap].used, later_heaps[heap].used);
+  }
+  return compute_pressure_limit(heaps, trees, transient_counts);
+}
+
 Result<PressureWords> load_pressure_words(ReconnectingConnection& connection) {
   std::array<Word, 2> words;
   TRY(load_words(connection, PressureWords::get_address(connection.get_layout()), words));
   return PressureWords{words[0], words[1]};
 }
 
-Result<TreeUsage> refresh_pressure_limit(ReconnectingConnection& connection,
+Result<TreeUsage> refresh_pressure_limit(ReconnectingConnection& connection, OrphanQueue& orphans,
                                          std::span<const TreeUsage> trees, Timestamp now,
                                          std::chrono::nanoseconds max_age) {
   const PoolOffset address = PressureWords::get_address(connection.get_layout());
@@ -87,7 +110,7 @@ Result<TreeUsage> refresh_pressure_limit(ReconnectingConnection& connection,
   if (is_recent || !TRY(swap_word(connection, address, words.poll_time, now))) {
     return words.get_limit();
   }
-  const TreeUsage limit = compute_pressure_limit(TRY(load_heap_usage(connection)), trees);
+  const TreeUsage limit = TRY(load_pressure_limit(connection, orphans, trees));
   if (limit != words.get_limit()) {
     TRY(swap_word(connection, address + kWordSize, words.limit,
                   PressureWords::encode_limit(limit)));

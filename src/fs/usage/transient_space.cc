@@ -1,0 +1,74 @@
+#include "fs/usage/transient_space.h"
+
+#include "format/transient_record.h"
+#include "host/host_table.h"
+#include "host/worker/worker_pool.h"
+
+namespace poolfs {
+namespace {
+
+// The records of all hosts together are exact to this fraction of a heap.
+constexpr double kMaxError = 1.0 / 64;
+
+}  // namespace
+
+UnitCounts count_own_transient_units(const ReconnectingConnection& connection,
+                                     OrphanQueue& orphans) {
+  const TreeUsage usage = orphans.get_counted_usage();
+  UnitCounts counts;
+  counts[Heap::kData] = static_cast<double>(usage.block_count);
+  counts[Heap::kRecord] = counts[Heap::kLine] = static_cast<double>(usage.file_count);
+  for (const Heap heap : kHeaps)
+    counts[heap] += static_cast<double>(connection.get_pool_context().reserved_unit_counts[heap]);
+  return counts;
+}
+
+Result<UnitCounts> load_other_transient_units(ReconnectingConnection& connection) {
+  const std::vector<HostWords> hosts = TRY(load_host_table(connection));
+  std::vector<TransientRecord> records(hosts.size());
+  std::vector<uint32_t> indices;
+  std::vector<PoolOperation> reads;
+  for (uint32_t index = 0; index < hosts.size(); ++index) {
+    if (hosts[index].get_record().state != HostState::kLive ||
+        connection.get_pool_context().host == HostIndex{index}) {
+      continue;
+    }
+    indices.push_back(index);
+    reads.push_back(PoolOperation::make_read(
+        TransientRecord::get_address(connection.get_layout(), HostIndex{index}),
+        get_writable_bytes(records[index])));
+  }
+  if (!reads.empty()) TRY(connection.execute_reads(reads));
+  UnitCounts counts;
+  for (const uint32_t index : indices) {
+    const TransientRecord& record = records[index];
+    if (record.checksum != record.compute_checksum(hosts[index].get_record().incarnation)) continue;
+    for (const Heap heap : kHeaps) counts[heap] += record.unit_counts[heap].decode();
+  }
+  return counts;
+}
+
+Result<void> TransientPublisher::publish_counts(ReconnectingConnection& connection,
+                                                const UnitCounts& counts, uint32_t host_count) {
+  if (is_publishing_.exchange(true)) return {};
+  const SlotLock lock(&is_publishing_);
+  const PoolContext& pool_context = connection.get_pool_context();
+  if (std::exchange(incarnation_, pool_context.incarnation) != pool_context.incarnation)
+    published_counts_ = {};
+  const auto has_changed = [&](Heap heap) {
+    return std::abs(counts[heap] - published_counts_[heap]) * host_count >
+           kMaxError * static_cast<double>(pool_context.get_capacity(heap));
+  };
+  if (std::ranges::none_of(kHeaps, has_changed)) return {};
+  TransientRecord record;
+  for (const Heap heap : kHeaps) record.unit_counts[heap] = ShortFloat::encode(counts[heap]);
+  record.checksum = record.compute_checksum(incarnation_);
+  auto write = PoolOperation::make_write(
+      TransientRecord::get_address(pool_context.layout, pool_context.host.value_or(HostIndex{})),
+      get_bytes(record));
+  TRY(connection.execute_private_writes({&write, 1}));
+  published_counts_ = counts;
+  return {};
+}
+
+}  // namespace poolfs
