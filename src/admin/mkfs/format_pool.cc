@@ -106,6 +106,24 @@ Result<void> initialize_root(const PoolContext& pool_context) {
   });
 }
 
+// Stores `claim` in the level word, and returns the word that it has replaced. Returns nothing if
+// the pool is formatted.
+Result<std::optional<Word>> claim_level_word(ReconnectingConnection& connection,
+                                             const Word& claim) {
+  const Layout& layout = connection.get_layout();
+  for (const PartitionIndex partition : layout.get_partitions())
+    TRY(connection.ensure_ready(partition));
+  const PoolOffset address = LevelWord::get_address(layout);
+  while (true) {
+    const Word word = TRY(load_word(connection, address));
+    if (word.value != LevelWord::kUnformattedValue) return std::nullopt;
+    if (const uint64_t incarnation = get_formatter_incarnation(word); incarnation != 0)
+      TRY(connection.revoke_with_retries(incarnation));
+    auto swap = PoolOperation::make_cas(address, word, claim, true);
+    if (TRY(connection.execute({&swap, 1})) == 1) return word;
+  }
+}
+
 }  // namespace
 
 Result<void> format_pool(const std::shared_ptr<Pool>& pool, const FormatOptions& options,
@@ -141,14 +159,16 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& su
   return write_bytes(connection, PoolOffset{0}, get_bytes(superblock));
 }
 
-Result<void> format_members(const std::shared_ptr<Pool>& pool, const Layout& layout,
-                            bool is_zero_filled,
+Result<bool> format_members(const std::shared_ptr<Pool>& pool, const Layout& layout,
+                            const Word& claim, bool is_zero_filled,
                             const std::function<Result<void>(Region)>& write_image) {
   constexpr uint32_t kThreadCount = 16;
   PoolContext pool_context(pool, layout, get_system_environment());
   ReconnectingConnection connection(pool_context);
   const PoolOffset level_word = LevelWord::get_address(layout);
-  if (!is_zero_filled) {
+  const std::optional<Word> previous_claim = TRY(claim_level_word(connection, claim));
+  if (!previous_claim) return false;
+  if (!is_zero_filled || get_formatter_incarnation(*previous_claim) != 0) {
     const auto [start, size] = layout.get_metadata();
     const uint64_t distance = to_integer(level_word) - to_integer(start);
     TRY(clear_region(connection, {start, distance}));
@@ -159,10 +179,11 @@ Result<void> format_members(const std::shared_ptr<Pool>& pool, const Layout& lay
     return initialize_partition(pool_context, PartitionIndex(index));
   }));
   TRY(initialize_root(pool_context));
-  for (Word word;
-       (word = TRY(load_word(connection, level_word))).value == LevelWord::kUnformattedValue;)
-    TRY(swap_word(connection, level_word, word, 0));
-  return raise_active_level(connection, get_highest_level());
+  // No host can have joined, so the level needs no proposal.
+  const LevelWord levels{.active_level = static_cast<uint16_t>(get_highest_level())};
+  while (TRY(load_word(connection, level_word)) == claim)
+    TRY(swap_word(connection, level_word, claim, levels.encode()));
+  return true;
 }
 
 }  // namespace poolfs

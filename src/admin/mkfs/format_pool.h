@@ -5,6 +5,7 @@
 
 #include "common/os/environment.h"
 #include "format/superblock.h"
+#include "format/words.h"
 
 namespace poolfs {
 
@@ -19,10 +20,16 @@ Result<void> format_pool(const std::shared_ptr<Pool>& pool, const Superblock& su
                          bool is_zero_filled,
                          const std::function<Result<void>(Region)>& write_image,
                          Environment& environment = get_system_environment());
-// The same for a partitioned pool whose members have their headers, and whose level word has
-// LevelWord::kUnformattedValue. That word changes last.
-Result<void> format_members(const std::shared_ptr<Pool>& pool, const Layout& layout,
-                            bool is_zero_filled,
+// The same for a partitioned pool whose members have their headers. Returns false, and changes
+// nothing, unless the level word has LevelWord::kUnformattedValue. That value changes last. See
+// served_pool.h for `claim`.
+Result<bool> format_members(const std::shared_ptr<Pool>& pool, const Layout& layout,
+                            const Word& claim, bool is_zero_filled,
                             const std::function<Result<void>(Region)>& write_image);
+
+// 0 for the level word of a pool that no formatter has claimed.
+inline uint64_t get_formatter_incarnation(const Word& claim) {
+  return static_cast<uint64_t>(get_transaction_id(claim));
+}
 
 }  // namespace poolfs

@@ -16,6 +16,7 @@
 #include "admin/pool_member.h"
 #include "common/units.h"
 #include "format/level_word.h"
+#include "host/host_table.h"
 #include "image/image_writer.h"
 #include "image/source_directory.h"
 #include "pool/mapped/backing_store.h"
@@ -177,10 +178,12 @@ Result<bool> is_pool_unformatted(Pool& first_member) {
   return layout.is_partitioned() && word.value == LevelWord::kUnformattedValue;
 }
 
-Result<void> format_served_pool(const std::shared_ptr<Pool>& pool, const MakePoolOptions& options,
-                                bool is_zero_filled) {
-  const Superblock superblock = TRY(fetch_unchecked_superblock(*pool));
+Result<bool> format_served_pool(const ServedPoolOpener& open_members,
+                                const MakePoolOptions& options, bool is_zero_filled) {
   const ImagePlan plan = TRY(plan_base_image(options));
+  const Word claim = make_single_word(get_system_environment(), LevelWord::kUnformattedValue);
+  const std::shared_ptr<Pool> pool = TRY(open_members(get_formatter_incarnation(claim)));
+  const Superblock superblock = TRY(fetch_unchecked_superblock(*pool));
   if (plan.get_size() != superblock.geometry.image_size ||
       plan.has_traversed_directory() != ((superblock.features & kTraversedDirectoryFeature) != 0)) {
     return make_error(
@@ -189,9 +192,9 @@ Result<void> format_served_pool(const std::shared_ptr<Pool>& pool, const MakePoo
         "restore --base, or stop all servers and remove their files",
         plan.get_size(), superblock.geometry.image_size);
   }
-  return format_members(pool, TRY(superblock.compute_layout()), is_zero_filled, [&](Region region) {
-    return copy_base_image(*pool, options, plan, region);
-  });
+  return format_members(
+      pool, TRY(superblock.compute_layout()), claim, is_zero_filled,
+      [&](Region region) { return copy_base_image(*pool, options, plan, region); });
 }
 
 Result<void> make_pool_in_place(const std::shared_ptr<MappedPool>& pool,

@@ -73,8 +73,8 @@ struct RemotePool::Transport {
 // R11: a batch is sent at most once. After any failure, nothing is sent before reconnect().
 class RemotePool::Connection final : public PoolConnection {
  public:
-  Connection(std::shared_ptr<Transport> transport, const ServerConnector& connector, Growth& growth)
-      : transport_(std::move(transport)), connector_(connector), growth_(growth) {}
+  Connection(std::shared_ptr<Transport> transport, RemotePool& pool)
+      : transport_(std::move(transport)), pool_(pool) {}
 
   Result<size_t> execute(std::span<PoolOperation> batch,
                          const std::stop_token& stop_token) override {
@@ -113,6 +113,7 @@ class RemotePool::Connection final : public PoolConnection {
     if (!epoch) retry_timer_.clear_failures();  // The call ends, and the next has its own timeout.
     epoch_ = TRY(epoch);
     broken_socket_id_ = 0;
+    TRY(check_fixed_epoch());
     if (retry_timer_.take_timeout()) {
       const auto error =
           make_error(ETIMEDOUT,
@@ -129,6 +130,15 @@ class RemotePool::Connection final : public PoolConnection {
  private:
   static bool is_prefetch(const PoolOperation& operation) {
     return operation.kind == PoolOperation::Kind::kPrefetch;
+  }
+
+  Result<void> check_fixed_epoch() {
+    if (pool_.fixed_incarnation_ == 0) return {};
+    uint64_t first_epoch = 0;
+    if (pool_.fixed_epoch_.compare_exchange_strong(first_epoch, epoch_) || first_epoch == epoch_)
+      return {};
+    return make_error(ECANCELED, "{}: the server has changed, or has revoked this process's access",
+                      connector_.get_url());
   }
 
   Result<void> load_size_word(PoolOffset address, const std::stop_token& stop_token) {
@@ -160,8 +170,9 @@ class RemotePool::Connection final : public PoolConnection {
   }
 
   const std::shared_ptr<Transport> transport_;
-  const ServerConnector& connector_;
-  Growth& growth_;
+  RemotePool& pool_;
+  const ServerConnector& connector_ = pool_.connector_;
+  Growth& growth_ = pool_.growth_;
   RetryTimer retry_timer_ = connector_.make_retry_timer();
   Clock::time_point start_time_{};  // Of the latest request.
   bool is_broken_ = true;
@@ -188,20 +199,21 @@ Result<void> RemotePool::hold_socket() {
   const auto connection = create_connection(0);
   TRY(connection->reconnect({}));
   const std::scoped_lock lock(mutex_);
-  held_transport_ = transports_[0].lock();
+  held_transport_ = transports_[fixed_incarnation_].lock();
   return {};
 }
 
 std::unique_ptr<PoolConnection> RemotePool::create_connection(uint64_t incarnation) {
   const std::scoped_lock lock(mutex_);
   if (incarnation != 0) held_transport_.reset();
+  if (fixed_incarnation_ != 0) incarnation = fixed_incarnation_;
   std::erase_if(transports_, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<Transport> transport = transports_[incarnation].lock();
   if (!transport) {
     transport = std::make_shared<Transport>(connector_, meter_, incarnation);
     transports_[incarnation] = transport;
   }
-  return std::make_unique<Connection>(std::move(transport), connector_, growth_);
+  return std::make_unique<Connection>(std::move(transport), *this);
 }
 
 Result<void> RemotePool::revoke_incarnation(uint64_t incarnation) {

@@ -24,7 +24,7 @@ class RemotePool final : public Pool {
                                                       const RemotePoolOptions& options);
 
   RemotePool(std::string url, const TokenKey& key, const RemotePoolOptions& options)
-      : connector_(std::move(url), key, options) {}
+      : connector_(std::move(url), key, options), fixed_incarnation_(options.fixed_incarnation) {}
 
   // Connects, and keeps that socket for the connections of incarnation 0 until a host creates its
   // first one. Otherwise each step of opening and joining a pool would need a handshake.
@@ -55,6 +55,8 @@ class RemotePool final : public Pool {
   };
 
   ServerConnector connector_;
+  const uint64_t fixed_incarnation_;
+  std::atomic<uint64_t> fixed_epoch_ = 0;  // Of the first connection of `fixed_incarnation_`.
   Growth growth_;
   TrafficMeter meter_{/*shard_count=*/2};
   std::mutex mutex_;

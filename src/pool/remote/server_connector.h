@@ -19,6 +19,9 @@ struct RemotePoolOptions {
   std::optional<std::chrono::milliseconds> stall_timeout{};
   std::optional<std::chrono::milliseconds> reconnect_timeout{};  // As in PoolOptions.
   std::shared_ptr<RingDirectory> ring{};                         // Set by open_remote_pool().
+  // If not 0, every connection registers this incarnation in place of its own. Once the server has
+  // revoked it, or has restarted or failed over, no batch runs, and reconnect() gives ECANCELED.
+  uint64_t fixed_incarnation = 0;
   // The members that are opened with copies of these options share its threads.
   std::shared_ptr<TaskScheduler> scheduler = std::make_shared<TaskScheduler>();
 };

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/mkfs/served_pool.h"
+#include "common/exponential_backoff.h"
 #include "common/thread/interruptible_sleep.h"
 #include "format/open_pool.h"
 #include "poolfs/abort_scope.h"
@@ -13,6 +14,8 @@ namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kPollPeriod{200};
+// Two formatters revoke each other's access, until the delay of one lets the other finish.
+constexpr std::chrono::milliseconds kMaxRetryDelay = std::chrono::minutes(5);
 constexpr std::chrono::seconds kReconnectTimeout{10};
 
 }  // namespace
@@ -38,10 +41,14 @@ Result<bool> RingFormatter::try_formatting(const std::vector<MemberAddresses>& m
 
   std::vector<std::string> urls;
   std::ranges::transform(members, std::back_inserter(urls), format_member_url);
-  const auto pool = TRY(open_remote_pool(fmt::to_string(fmt::join(urls, ",")), key, pool_options));
+  const auto open_members = [&](uint64_t incarnation) {
+    return open_remote_pool(
+        fmt::to_string(fmt::join(urls, ",")), key,
+        {.reconnect_timeout = kReconnectTimeout, .fixed_incarnation = incarnation});
+  };
   spdlog::info("formats the {} partitions of the new pool", members.size());
-  TRY(format_served_pool(pool, options_, is_zero_filled_.exchange(false)));
-  spdlog::info("has formatted the pool");
+  const bool has_formatted = TRY(format_served_pool(open_members, options_, is_zero_filled_));
+  spdlog::info(has_formatted ? "has formatted the pool" : "finds the pool formatted already");
   return true;
 }
 
@@ -49,9 +56,11 @@ Result<void> RingFormatter::ensure_formatted(const std::vector<MemberAddresses>&
                                              const TokenKey& key,
                                              const std::stop_token& stop_token) {
   const AbortScope abort_scope(stop_token);
-  for (std::string latest_cause; sleep_unless_stopped(kPollPeriod, stop_token);) {
+  ExponentialBackoff backoff(kPollPeriod, kMaxRetryDelay);
+  for (std::string latest_cause; sleep_unless_stopped(backoff.take_delay(), stop_token);) {
     const Result<bool> is_formatted = try_formatting(members, key);
     if (is_formatted.value_or(false)) break;
+    if (is_formatted) backoff.reset_delay();
     if (is_formatted || stop_token.stop_requested()) continue;
     if (is_formatted.error().code == EINVAL) return tl::make_unexpected(is_formatted.error());
     const std::string cause = describe_error(is_formatted.error());
