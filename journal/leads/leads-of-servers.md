@@ -6,7 +6,7 @@ Each lead has a class: loss, wrong answer, or fails or waits. Each of the first 
 |---|---|---|
 | `upgrade --base-checksums` may checksum a primary's damaged page | Wrong answer | Reproduced at the first attempt, and [fixed](../bugs/base-checksums-cover-damage-of-primary.md) |
 | An old machine that restarted without its files reverted a move | Fails or waits | No fix exists; see below |
-| If another pool's file is copied over that of a running replica, new mounts fail although its partner serves | Fails or waits | Open (read). The URL then names two pools, and a new host cannot know which one is meant, so it refuses with both addresses. Removing the foreign file ends that |
+| If another pool's file is copied over that of a running replica, new mounts fail although its partner serves | Fails or waits | [Fixed](../bugs/reused-machine-gives-another-pool.md) for `--machines`. The URL of a pair names two pools with one address each, so a new host cannot know which one is meant, and refuses |
 | Two failures in the last milliseconds of a move need `poolfs promote` | Fails or waits | Open. The simulator reaches that state, and checks that the promotion loses nothing |
 | Stalls of 2 to 5 s, and failovers without a fault | Fails or waits | Not attempted. A false failover costs a catch-up, and no data |
 | The first join does not notice a server of version 1.1 on another machine with the same DAX device, or one that starts at that instant | Wrong answer, since hosts of 1.1 ignore path guards | The pool does not show that server; [see below](#an-older-server-on-another-machine) |

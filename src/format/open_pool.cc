@@ -65,8 +65,9 @@ Result<std::shared_ptr<Pool>> open_remote_pool(const std::string& location, cons
   PoolUrl url = TRY(parse_pool_url(location));
   RemotePoolOptions member_options = options;
   if (url.is_ring()) {
-    member_options.ring = std::make_shared<RingDirectory>(url.machines.size());
-    const MachineTable table = TRY(fetch_machine_table(url.machines, key));
+    const SelectedPool selection = TRY(find_listed_pool(url.machines, key));
+    const MachineTable& table = selection.table;
+    member_options.ring = std::make_shared<RingDirectory>(url.machines.size(), selection.pool_id);
     member_options.ring->merge_table(table);
     if (table.is_recorded()) url = {table.list_members()};
     // The directory has the source of a move.

@@ -140,8 +140,13 @@ Result<RunSocket> ServerConnector::connect_to_member(const std::string& address,
   const auto end_attempt = [&attempt] { attempt.request_stop(); };
   const std::stop_callback on_stop(stop_token, end_attempt);
   const std::stop_callback on_failover(primary->obsolete_token, end_attempt);
-  RunSocket socket = TRY(connect_to(primary->address, identity, attempt.get_token()));
-  socket.add_interrupter(primary->obsolete_token);
+  Result<RunSocket> socket = connect_to(primary->address, identity, attempt.get_token());
+  if (socket) {
+    socket->add_interrupter(primary->obsolete_token);
+  } else if (socket.error().code == ESTALE) {
+    // The handshake names no member, and another member lacks this one's batches too.
+    TRY(wait->confirm_member(primary->address, attempt.get_token()));
+  }
   return socket;
 }
 

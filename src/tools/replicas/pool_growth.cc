@@ -71,6 +71,12 @@ Result<void> check_free_space(const MachineTable& table, std::span<const MemberR
   for (const auto& [machine, needed_size] : needed_sizes) {
     const Result<MachineMessage> reply = exchange_machine_table(machine, key, {});
     if (!reply) return make_silent_machine_error(machine, reply.error());
+    if (reply->pool_id != 0 && reply->pool_id != table.pool_id) {
+      return make_error(EXDEV,
+                        "{}: has another pool, with ID {:016x} instead of {:016x}; remove it from "
+                        "this one with `poolfs machine remove`",
+                        machine, reply->pool_id, table.pool_id);
+    }
     if (needed_size > reply->free_bytes) {
       return make_error(ENOSPC, "{}: has {} free, and needs {} for its larger replicas", machine,
                         format_size(reply->free_bytes), format_size(needed_size));
@@ -80,8 +86,11 @@ Result<void> check_free_space(const MachineTable& table, std::span<const MemberR
 }
 
 // Returns the errno of an extension that has failed since the previous request, or 0.
-Result<int> request_growth(const std::string& address, const TokenKey& key, uint64_t file_size) {
+Result<int> request_growth(const std::string& address, const MemberIdentity& identity,
+                           const TokenKey& key, uint64_t file_size) {
   ControlClient client(address, key);
+  // The address may have passed to another server since the report.
+  TRY(check_same_member(identity, TRY(client.fetch_status({.process_id = generate_random_id()}))));
   const Frame reply =
       TRY(client.exchange_frames(make_frame(FrameType::kGrowthRequest, GrowthRequest{file_size})));
   return static_cast<int>(TRY(decode_status(reply)).growth_error_code);
@@ -92,8 +101,7 @@ Result<bool> grow_partition(const MachineTable& table, size_t index, const Token
                             uint64_t file_size, const ChangeObserver& observer) {
   std::set<std::string> requested_addresses;
   while (true) {
-    const MemberReport member = fetch_member_report(table.partitions[index].list_addresses(), key,
-                                                    {.is_from_server = true});
+    const MemberReport member = fetch_partition_report(table, index, key, {.is_from_server = true});
     const ReplicaStatus* primary = member.find_primary();
     const auto has_grown = [file_size](const ReplicaStatus* status) {
       return status == nullptr || status->get_required_size() >= file_size;
@@ -106,7 +114,7 @@ Result<bool> grow_partition(const MachineTable& table, size_t index, const Token
         state = fmt::format(": waiting for {}: {}", address, describe_error(status.error()));
       // A replica without a role follows the size of its primary by itself.
       if (!status || status->is_idle() || status->role == ReplicaRole::kUnreplicated) continue;
-      const Result<int> error_code = request_growth(address, key, file_size);
+      const Result<int> error_code = request_growth(address, status->identity, key, file_size);
       // The first reply may have the failure of an earlier command.
       if (error_code && !requested_addresses.insert(address).second && *error_code != 0) {
         return make_error(
@@ -124,7 +132,7 @@ Result<bool> grow_partition(const MachineTable& table, size_t index, const Token
 bool wait_until_redundant(const MachineTable& table, const TokenKey& key, uint64_t file_size,
                           const ChangeObserver& observer) {
   while (true) {
-    const std::vector<MemberReport> members = fetch_member_reports({table.list_members()}, key);
+    const std::vector<MemberReport> members = fetch_partition_reports(table, key);
     const auto member = std::ranges::find_if_not(members, &MemberReport::is_redundant);
     if (member == members.end()) {
       return std::ranges::all_of(members, [file_size](const MemberReport& report) {

@@ -84,21 +84,27 @@ class ReplicaScrub {
   std::vector<uint64_t> segments_;
 };
 
-Result<MemberReport> wait_for_primary(const PoolUrl& url, size_t member_index,
-                                      const TokenKey& key) {
+// What the repair of a member needs to find its replicas again.
+struct MemberLocation {
+  size_t index = 0;
+  MemberAddresses addresses;
+  ReportOptions options = kReportOptions;
+};
+
+Result<MemberReport> wait_for_primary(const MemberLocation& location, const TokenKey& key) {
   const auto is_unreplicated = [](const ReplicaReport& replica) {
     return replica.status && replica.status->role == ReplicaRole::kUnreplicated;
   };
   const auto deadline = std::chrono::steady_clock::now() + kProgressTimeout;
   while (std::chrono::steady_clock::now() < deadline) {
-    MemberReport member = fetch_member_report(url.members[member_index], key, kReportOptions);
+    MemberReport member = fetch_member_report(location.addresses, key, location.options);
     if (member.find_primary() != nullptr || std::ranges::any_of(member.replicas, is_unreplicated))
       return member;
     std::this_thread::sleep_for(kPollInterval);
   }
   return make_error(ETIMEDOUT,
                     "member {} has had no primary for {} s; `poolfs status` shows each replica",
-                    member_index, kProgressTimeout.count());
+                    location.index, kProgressTimeout.count());
 }
 
 tl::unexpected<Error> make_no_backup_error(size_t member_index) {
@@ -109,8 +115,9 @@ tl::unexpected<Error> make_no_backup_error(size_t member_index) {
 }
 
 // Returns a description of the change, or "".
-Result<std::string> repair_member(const PoolUrl& url, size_t index, const TokenKey& key) {
-  const MemberReport member = TRY(wait_for_primary(url, index, key));
+Result<std::string> repair_member(const MemberLocation& location, const TokenKey& key) {
+  const size_t index = location.index;
+  const MemberReport member = TRY(wait_for_primary(location, key));
   std::vector<ReplicaScrub> scrubs;
   uint64_t page_count = 0;
   for (const ReplicaReport& replica : member.replicas) {
@@ -132,7 +139,7 @@ Result<std::string> repair_member(const PoolUrl& url, size_t index, const TokenK
   const ScrubReply totals =
       TRY(scrubs[primary - member.replicas.begin()].scrub_segments(ScrubMode::kAccept));
   // The counts describe the member only if its primary has had the same backup throughout.
-  const MemberReport current = TRY(wait_for_primary(url, index, key));
+  const MemberReport current = TRY(wait_for_primary(location, key));
   if (current.find_backup() == nullptr || current.find_primary()->join_log_id != 0)
     return make_no_backup_error(index);
   if (current.find_primary()->backup_log_id != primary->status->backup_log_id ||
@@ -174,18 +181,22 @@ Result<std::vector<std::string>> scrub_replicas(const PoolUrl& url, const TokenK
 }
 
 Result<std::vector<std::string>> repair_replicas(const PoolUrl& url, const TokenKey& key) {
-  PoolUrl member_list;
-  for (const MemberReport& member : fetch_member_reports(url, key)) {
-    std::ranges::transform(member.replicas, std::back_inserter(member_list.members.emplace_back()),
-                           &ReplicaReport::address);
+  const std::vector<MemberReport> members = fetch_member_reports(url, key);
+  MemberLocation location;
+  for (const MemberReport& member : members) {
+    if (const ReplicaStatus* primary = member.find_primary())
+      location.options.pool_id = primary->identity.pool_id;
   }
   std::vector<std::string> changes;
-  for (size_t index = 0; index < member_list.members.size(); ++index) {
-    auto change = repair_member(member_list, index, key);
+  for (; location.index < members.size(); ++location.index) {
+    location.addresses.clear();
+    std::ranges::transform(members[location.index].replicas, std::back_inserter(location.addresses),
+                           &ReplicaReport::address);
+    auto change = repair_member(location, key);
     // After a server has failed, the next attempt waits for the new primary.
     for (int count = 1; !change && change.error().code != EUCLEAN && count < kMaxAttemptCount;
          ++count)
-      change = repair_member(member_list, index, key);
+      change = repair_member(location, key);
     if (!TRY(change).empty()) changes.push_back(*change);
   }
   return changes;

@@ -90,6 +90,37 @@ Result<void> check_no_silent_server(const MemberReport& member) {
   return {};
 }
 
+Result<ReplicaStatus> fetch_expected_status(const std::string& address, const TokenKey& key,
+                                            const StatusRequest& request,
+                                            const ReportOptions& options) {
+  ReplicaStatus status = TRY(ControlClient(address, key, options.timeout).fetch_status(request));
+  MemberIdentity expected = status.identity;
+  if (options.pool_id != 0) expected.pool_id = options.pool_id;
+  expected.member_index = options.member_index.value_or(expected.member_index);
+  TRY(check_same_member(expected, {.identity = status.identity}));
+  return status;
+}
+
+// Calls `fetch_report` for each index in parallel.
+std::vector<MemberReport> collect_reports(size_t count, const auto& fetch_report) {
+  std::vector<std::future<MemberReport>> futures;
+  for (size_t index = 0; index < count; ++index)
+    futures.push_back(std::async(std::launch::async, fetch_report, index));
+  std::vector<MemberReport> members;
+  for (auto& future : futures) members.push_back(future.get());
+  return members;
+}
+
+std::vector<MemberReport> make_failed_reports(const PoolUrl& url, const Error& error) {
+  std::vector<MemberReport> members;
+  for (const MemberAddresses& addresses : url.members) {
+    MemberReport& member = members.emplace_back();
+    for (const std::string& address : addresses)
+      member.replicas.push_back({address, tl::make_unexpected(error)});
+  }
+  return members;
+}
+
 }  // namespace
 
 const ReplicaStatus* MemberReport::find_primary() const {
@@ -121,7 +152,7 @@ MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKe
   MemberAddresses known_addresses = addresses;
   for (size_t index = 0; index < known_addresses.size(); ++index) {
     const std::string address = known_addresses[index];
-    const auto status = ControlClient(address, key, options.timeout).fetch_status(request);
+    const auto status = fetch_expected_status(address, key, request, options);
     const auto is_same = [&](const auto& other) { return other.state_id == status->state_id; };
     if (status && find_status(member, is_same) != nullptr) continue;
     if (status || index < addresses.size()) member.replicas.push_back({address, status});
@@ -135,16 +166,16 @@ MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKe
 
 std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKey& key,
                                                const ReportOptions& options) {
+  ReportOptions member_options = options;
   if (url.is_ring()) {
-    const MachineTable table = fetch_machine_table(url.machines, key).value_or(MachineTable());
-    if (table.is_recorded()) return fetch_member_reports({table.list_members()}, key, options);
+    const Result<SelectedPool> pool = find_listed_pool(url.machines, key);
+    if (!pool) return make_failed_reports(url, pool.error());
+    if (pool->table.is_recorded()) return fetch_partition_reports(pool->table, key, options);
+    member_options.pool_id = pool->pool_id;
   }
-  std::vector<std::future<MemberReport>> futures;
-  for (const MemberAddresses& addresses : url.members) {
-    futures.push_back(std::async(std::launch::async, fetch_member_report, addresses, key, options));
-  }
-  std::vector<MemberReport> members;
-  for (auto& future : futures) members.push_back(future.get());
+  std::vector<MemberReport> members = collect_reports(url.members.size(), [&](size_t index) {
+    return fetch_member_report(url.members[index], key, member_options);
+  });
   for (size_t index = 0; url.is_ring() && index < members.size(); ++index) {
     const ReplicaStatus* status = find_status(members[index], [](const ReplicaStatus& candidate) {
       return candidate.identity.is_known();
@@ -153,10 +184,24 @@ std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKe
     PoolUrl pool_url = url;
     if (!pool_url.select_members(status->identity.member_count)) break;
     if (pool_url.members.size() > members.size())
-      return fetch_member_reports({pool_url.members}, key, options);
+      return fetch_member_reports({pool_url.members}, key, member_options);
     members.resize(pool_url.members.size());
   }
   return members;
+}
+
+MemberReport fetch_partition_report(const MachineTable& table, size_t index, const TokenKey& key,
+                                    ReportOptions options) {
+  options.pool_id = table.pool_id;
+  options.member_index = static_cast<uint32_t>(index);
+  return fetch_member_report(table.partitions[index].list_addresses(), key, options);
+}
+
+std::vector<MemberReport> fetch_partition_reports(const MachineTable& table, const TokenKey& key,
+                                                  const ReportOptions& options) {
+  return collect_reports(table.partitions.size(), [&](size_t index) {
+    return fetch_partition_report(table, index, key, options);
+  });
 }
 
 Result<std::pair<std::string, Promotion>> plan_promotion(const MemberReport& member,

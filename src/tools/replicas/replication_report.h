@@ -1,7 +1,7 @@
 // The state of a pool's replicas, as each of them reports it.
 #pragma once
 
-#include "pool/pool_url.h"
+#include "pool/machine_table.h"
 #include "pool/protocol/handshake.h"
 #include "pool/protocol/replica_protocol.h"
 
@@ -30,12 +30,20 @@ struct ReportOptions {
   // docs/internals/replication.md).
   bool is_from_server = false;
   std::chrono::seconds timeout{1};  // For each server that does not answer.
+  // A replica with another ID or index has an error in place of its status. 0 admits any pool.
+  uint64_t pool_id = 0;
+  std::optional<uint32_t> member_index{};
 };
 
 MemberReport fetch_member_report(const MemberAddresses& addresses, const TokenKey& key,
                                  const ReportOptions& options = {});
 std::vector<MemberReport> fetch_member_reports(const PoolUrl& url, const TokenKey& key,
                                                const ReportOptions& options = {});
+// These two expect the pool and the partition that `table` gives each address.
+MemberReport fetch_partition_report(const MachineTable& table, size_t index, const TokenKey& key,
+                                    ReportOptions options = {});
+std::vector<MemberReport> fetch_partition_reports(const MachineTable& table, const TokenKey& key,
+                                                  const ReportOptions& options = {});
 
 // Returns the address of the replica with the latest complete file, and the request that promotes
 // it. Unless `is_forced`, fails if another replica may be later, or may yet become the primary.

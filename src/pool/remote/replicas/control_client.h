@@ -28,6 +28,11 @@ class ControlClient {
   Result<Frame> receive_next_reply(const std::stop_token& stop_token = {});
   Result<ReplicaStatus> fetch_status(const StatusRequest& request = {},
                                      const std::stop_token& stop_token = {});
+  // Also discards the announced addresses. The next request resolves the address again.
+  void close_socket() {
+    socket_.reset();
+    announced_addresses_.clear();
+  }
   // Of the latest connection.
   const std::string& get_numeric_address() const { return numeric_address_; }
   // Of the latest request that was sent, until its reply or its failure. Excludes the handshake.

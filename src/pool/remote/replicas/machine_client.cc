@@ -7,7 +7,8 @@ namespace poolfs {
 namespace {
 
 constexpr std::chrono::seconds kMachineTimeout{1};
-// A machine that is paused or cut off delays the opening of a pool by this much.
+// A machine that is paused or cut off delays the opening of a pool by this much, and also by
+// kMachineTimeout if the pool does not know all machines of the URL.
 constexpr std::chrono::milliseconds kFetchGracePeriod{200};
 
 }  // namespace
@@ -60,23 +61,22 @@ std::vector<Result<MachineMessage>> exchange_machine_tables(
   return replies;
 }
 
+Result<SelectedPool> find_listed_pool(const std::vector<std::string>& machines,
+                                      const TokenKey& key) {
+  auto replies = exchange_machine_tables(machines, key, {}, kFetchGracePeriod);
+  Result<SelectedPool> pool = select_pool(machines, replies);
+  const bool is_conclusive = pool && (pool->has_all_machines || pool->pool_id == 0);
+  if (is_conclusive || std::ranges::all_of(replies, has_answered)) return pool;
+  auto later_replies = exchange_machine_tables(machines, key, {});
+  for (size_t index = 0; index < machines.size(); ++index) {
+    if (later_replies[index]) replies[index] = std::move(later_replies[index]);
+  }
+  return select_pool(machines, replies);
+}
+
 Result<MachineTable> fetch_machine_table(const std::vector<std::string>& machines,
                                          const TokenKey& key) {
-  const auto replies = exchange_machine_tables(machines, key, {}, kFetchGracePeriod);
-  MachineTable table;
-  // The next loop reports a table of another pool.
-  for (const Result<MachineMessage>& reply : replies) {
-    if (reply) std::ignore = table.merge_table(reply->table);
-  }
-  for (size_t index = 0; table.is_recorded() && index < machines.size(); ++index) {
-    const uint64_t pool_id = replies[index] ? replies[index]->pool_id : 0;
-    if (pool_id == 0 || pool_id == table.pool_id) continue;
-    return make_error(EXDEV,
-                      "the listed machines have different pools: {} has ID {:016x}, and another "
-                      "has {:016x}",
-                      machines[index], pool_id, table.pool_id);
-  }
-  return table;
+  return TRY(find_listed_pool(machines, key)).table;
 }
 
 }  // namespace poolfs

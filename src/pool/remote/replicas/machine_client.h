@@ -1,8 +1,8 @@
 // Exchanges machine tables with the machines of `serve --machines`.
 #pragma once
 
-#include "pool/protocol/machine_protocol.h"
 #include "pool/remote/replicas/control_client.h"
+#include "pool/remote/replicas/pool_selection.h"
 
 namespace poolfs {
 
@@ -22,8 +22,10 @@ std::vector<Result<MachineMessage>> exchange_machine_tables(
     const std::vector<std::string>& machines, const TokenKey& key, const MachineTable& table,
     std::chrono::milliseconds grace_period = kControlTimeout);
 
-// Merges the tables of the machines that answer. The result is not recorded if none of theirs is.
-// Fails if a table is recorded, and the machines have different pools.
+// Asks `machines`, and calls select_pool().
+Result<SelectedPool> find_listed_pool(const std::vector<std::string>& machines,
+                                      const TokenKey& key);
+// Returns the table of find_listed_pool().
 Result<MachineTable> fetch_machine_table(const std::vector<std::string>& machines,
                                          const TokenKey& key);
 

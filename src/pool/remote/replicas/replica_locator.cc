@@ -90,8 +90,61 @@ Result<void> ReplicaLocator::wait_for_first_primary(Clock::duration timeout) {
 
 Result<ReplicaLocator::Primary> ReplicaLocator::find_primary() {
   const std::scoped_lock lock(mutex_);
-  if (primary_ == nullptr) return describe_servers();
-  return Primary{primary_->numeric_address, obsolete_source_.get_token()};
+  if (primary_ != nullptr) return Primary{primary_->numeric_address, obsolete_source_.get_token()};
+  if (!is_pool_replaced()) return describe_servers();
+  return make_error(ESTALE, "the servers now have another pool: {}",
+                    describe_servers().value().message);
+}
+
+// While any replica of the pool answers, it may yet announce the member's new addresses.
+bool ReplicaLocator::is_pool_replaced() const {
+  const auto may_have_member = [](const Server& server) {
+    return get_status(server) != nullptr || (server.is_in_latest_pair && !server.has_other_pool);
+  };
+  return std::ranges::none_of(servers_, may_have_member) &&
+         (!ring_ || !ring_->has_reachable_member());
+}
+
+Result<void> ReplicaLocator::confirm_member(const std::string& address,
+                                            const std::stop_token& stop_token) {
+  const Result<void> check =
+      ControlClient(address, key_).fetch_status({}, stop_token).and_then([&](const auto& status) {
+        const std::scoped_lock lock(mutex_);
+        return check_identity(status.identity);
+      });
+  if (check) return {};
+  return make_error(EHOSTDOWN, "{}: {}", address, describe_error(check.error()));
+}
+
+Result<void> ReplicaLocator::check_identity(const MemberIdentity& identity) const {
+  MemberIdentity expected = identity_.is_known() ? identity_ : identity;
+  if (ring_ && ring_->get_pool_id() != 0) expected.pool_id = ring_->get_pool_id();
+  return check_same_member(expected, {.identity = identity});
+}
+
+Result<ReplicaStatus> ReplicaLocator::accept_status(Server& server, ReplicaStatus status) {
+  Result<void> check = check_identity(status.identity);
+  const uint64_t selected_id = ring_ ? ring_->get_pool_id() : 0;
+  if (check) {
+    if (!identity_.is_known()) identity_ = status.identity;
+    // A server that was restarted without its partner stays the primary.
+    check = check_same_member(identity_, status);
+    if (check) return status;
+  } else {
+    server.has_other_pool =
+        status.identity.pool_id != (selected_id != 0 ? selected_id : identity_.pool_id);
+    server.client.close_socket();
+    if (primary_ == &server) set_primary(nullptr);
+  }
+  const auto error = make_error(EINVAL, "{} {}", server.address, check.error().message);
+  // The URL is ambiguous, unless the machines have named its pool.
+  if (server.is_listed && (selected_id == 0 || !server.has_other_pool)) identity_check_ = error;
+  return error;
+}
+
+void ReplicaLocator::set_primary(const Server* server) {
+  primary_ = server;
+  std::exchange(obsolete_source_, {}).request_stop();
 }
 
 tl::unexpected<Error> ReplicaLocator::describe_servers() const {
@@ -211,18 +264,16 @@ void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_tok
       std::min<Clock::duration>(server.round_trip.get_average(), client.get_latest_wait_time()));
   if (status || status.error().code == ETIMEDOUT)
     server.round_trip.record_sample(client.get_latest_wait_time());
+  std::unique_lock lock(mutex_);
+  server.has_other_pool = false;
+  if (status) status = accept_status(server, std::move(*status));
   if (status && ring_ && status->table_version > ring_->get_table_version()) {
-    if (const auto reply = send_machine_request(client, {}, stop_token))
-      ring_->merge_table(reply->table);
-  }
-  const std::scoped_lock lock(mutex_);
-  if (status) {
-    if (!identity_.is_known()) identity_ = status->identity;
-    if (const Result<void> check = check_same_member(identity_, *status); !check) {
-      const auto error = make_error(EINVAL, "{} {}", server.address, check.error().message);
-      if (server.is_listed) identity_check_ = error;
-      status = error;
-    }
+    const uint64_t pool_id = identity_.pool_id;
+    lock.unlock();
+    // A server without a file has no identity, and may have the table of another pool.
+    const auto reply = send_machine_request(client, {}, stop_token);
+    if (reply && reply->table.pool_id == pool_id) ring_->merge_table(reply->table);
+    lock.lock();
   }
   if (status) {
     server.numeric_address = client.get_numeric_address();
@@ -245,6 +296,11 @@ void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_tok
 }
 
 void ReplicaLocator::exchange_ring_addresses(const Server& server) {
+  ring_->record_reachability(identity_.member_index,
+                             std::ranges::any_of(servers_, [](const Server& other) {
+                               const ReplicaStatus* status = get_status(other);
+                               return status != nullptr && status->identity.is_known();
+                             }));
   const ReplicaStatus* status = get_status(server);
   // A machine that was replaced in a move is unassigned.
   if (status != nullptr && status->role != ReplicaRole::kUnassigned) {
@@ -272,8 +328,7 @@ void ReplicaLocator::select_roles(Server& server) {
   const bool is_changed = primary_ == &server ? !is_primary : is_primary && is_better;
   if (is_changed) {
     if (is_primary && primary_term_ != 0) spdlog::info("{} is the primary now", server.address);
-    primary_ = is_primary ? &server : nullptr;
-    std::exchange(obsolete_source_, {}).request_stop();
+    set_primary(is_primary ? &server : nullptr);
   }
   if (primary_ == &server) primary_term_ = status->record.term;
 }

@@ -4,6 +4,9 @@
 // A task for each known address polls its status: slowly, in order to learn of new addresses, and
 // fast while calls make no progress or there is no backup. A wrong choice costs only time, because
 // a replica that is no longer the primary cannot get a reply confirmed.
+//
+// Only its MemberIdentity identifies a replica. An address can pass to another member or pool, and
+// then counts as unreachable.
 #pragma once
 
 #include <condition_variable>
@@ -43,8 +46,11 @@ class ReplicaLocator {
   // Waits up to `timeout` for a primary, unless no replica answers. Fails if the addresses belong
   // to different members.
   Result<void> wait_for_first_primary(Clock::duration timeout);
-  // Never waits. The error describes each replica.
+  // Never waits. The error describes each replica. It is ESTALE if another pool has replaced this
+  // one.
   Result<Primary> find_primary();
+  // Fails with EHOSTDOWN unless a server answers at `address`, and has no other member.
+  Result<void> confirm_member(const std::string& address, const std::stop_token& stop_token);
   // Polls at once, and waits briefly for another primary.
   void search_primary(const std::stop_token& stop_token);
   // Of the latest pair of a primary and its backup, or of the listed addresses until there is one.
@@ -78,6 +84,7 @@ class ReplicaLocator {
     const bool is_listed;  // In the URL. Otherwise a replica has announced it.
     bool is_in_latest_pair;
     std::optional<Result<ReplicaStatus>> status;  // Empty until the first poll has ended.
+    bool has_other_pool = false;                  // At the latest poll.
     std::string numeric_address;
     uint64_t poller_count = 0;  // Of the latest status that has arrived.
     RoundTripAverage round_trip;
@@ -95,6 +102,10 @@ class ReplicaLocator {
   bool is_stalled() const;
   // These require `mutex_`.
   void add_server(const std::string& address, bool is_listed);
+  Result<void> check_identity(const MemberIdentity& identity) const;
+  Result<ReplicaStatus> accept_status(Server& server, ReplicaStatus status);
+  bool is_pool_replaced() const;
+  void set_primary(const Server* server);
   bool should_poll(const Server& server) const;
   uint64_t count_hosts() const;
   std::chrono::milliseconds choose_fast_poll_period() const;

@@ -54,4 +54,18 @@ MemberAddresses RingDirectory::list_replicas(uint32_t member_index) {
   return addresses;
 }
 
+void RingDirectory::record_reachability(uint32_t member_index, bool is_reachable) {
+  const std::scoped_lock lock(mutex_);
+  if (is_reachable) {
+    reachable_members_.insert(member_index);
+  } else {
+    reachable_members_.erase(member_index);
+  }
+}
+
+bool RingDirectory::has_reachable_member() {
+  const std::scoped_lock lock(mutex_);
+  return !reachable_members_.empty();
+}
+
 }  // namespace poolfs
