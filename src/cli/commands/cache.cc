@@ -64,6 +64,12 @@ Result<void> explain_failure(const std::string& path, const Result<void>& result
                       "make it a cache tree or set its budget",
                       path);
   }
+  if (result.error().code == EBUSY) {
+    return make_error(EBUSY,
+                      "{}: a mount is below it, whose files the hosts could then evict; unmount "
+                      "that first, or use --pool",
+                      path);
+  }
   if (result.error().code == EINVAL) {
     return make_error(
         EINVAL, "{} is inside a cache tree, and only a tree's top directory can have a budget",

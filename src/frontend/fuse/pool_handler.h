@@ -194,6 +194,11 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
 
   // control_requests.cc
   Reply run_ioctl(const RequestContext& context);
+  // For a LOOKUP, UNLINK or RMDIR. Returns nothing unless `name` is a RemovalName.
+  std::optional<Reply> answer_removal_name(const RequestContext& context, std::string_view name);
+  bool has_removal_rights(const RequestContext& context, uint64_t token);
+  Result<void> check_submounts(const RequestContext& context, unsigned request,
+                               std::string_view name);
 
   // attribute_requests.cc
   static bool is_unsupported_attribute_query(Request& request);

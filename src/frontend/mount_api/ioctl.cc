@@ -1,8 +1,11 @@
 #include "frontend/mount_api/ioctl.h"
 
+#include <fcntl.h>
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include "common/os/environment.h"
+#include "frontend/mount_api/removal_name.h"
 
 namespace poolfs::fuse {
 namespace {
@@ -18,6 +21,17 @@ Result<std::string> find_creator_name(int directory_fd, unsigned request, uint32
   CreatorNameArguments arguments{id};
   if (::ioctl(directory_fd, request, &arguments) != 0) return make_error(errno);
   return arguments.name.data();
+}
+
+Result<void> prove_removal_rights(int directory_fd, uint64_t token) {
+  for (const bool is_directory : {false, true}) {
+    const std::string name = RemovalName{token, is_directory}.format_text();
+    if (unlinkat(directory_fd, name.c_str(), is_directory ? AT_REMOVEDIR : 0) != 0 &&
+        errno != RemovalName::kAcceptedErrno) {
+      return make_error(errno);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -59,6 +73,11 @@ Result<std::string> find_host_name(int directory_fd, uint32_t host_id) {
 Result<std::string> find_token_name(int directory_fd, uint32_t token_id) {
   return find_creator_name(directory_fd, kTokenNameIoctl, token_id);
 }
+
+DirectoryControl::DirectoryControl(int directory_fd)
+    : directory_fd_(directory_fd),
+      root_fd_(directory_fd),
+      write_token_(get_system_environment().generate_random()) {}
 
 Result<void> DirectoryControl::pin_directory() { return send_request(kPinIoctl, {}); }
 
@@ -102,18 +121,22 @@ Result<void> DirectoryControl::reclaim_space(ReclaimScope scope) {
 // The daemon keeps a bounded number of tokens, so a registered one may be displaced.
 Result<void> DirectoryControl::send_request(unsigned request, void* arguments,
                                             uint64_t& token_field) {
-  while (true) {
-    if (write_token_ == 0) {
-      const uint64_t token = get_system_environment().generate_random();
-      if (fsetxattr(directory_fd_, kWriteTokenAttribute, &token, sizeof(token), 0) != 0) {
-        return make_error(errno == EOPNOTSUPP ? ENOTTY : errno);
-      }
-      write_token_ = token;
+  token_field = write_token_;
+  for (bool has_tried_root = false;;) {
+    if (!is_registered_ && fsetxattr(directory_fd_, kWriteTokenAttribute, &write_token_,
+                                     sizeof(write_token_), 0) != 0) {
+      return make_error(errno == EOPNOTSUPP ? ENOTTY : errno);
     }
-    token_field = write_token_;
+    is_registered_ = true;
     if (::ioctl(directory_fd_, request, arguments) == 0) return {};
-    if (errno != ENOKEY) return make_error(errno);
-    write_token_ = 0;
+    if (errno == ENOKEY) {
+      is_registered_ = false;
+    } else if (errno != EKEYREJECTED) {
+      return make_error(errno);
+    } else if (std::exchange(has_tried_root, true) ||
+               !prove_removal_rights(root_fd_, write_token_)) {
+      TRY(prove_removal_rights(directory_fd_, write_token_));
+    }
   }
 }
 

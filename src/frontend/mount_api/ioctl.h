@@ -4,6 +4,10 @@
 // *write token*, which the caller has registered for that directory with fsetxattr(2): a read-only
 // mount refuses that call. The request itself stays an ioctl, because fsetxattr(2) holds the
 // directory's lock and would block every lookup in it.
+//
+// Landlock restricts neither call. So a request that removes files, or lets hosts evict them, fails
+// with EKEYREJECTED until the caller has also tried unlink(2) and rmdir(2) of the token's
+// RemovalName, in that directory or above it.
 #pragma once
 
 #include <sys/ioctl.h>
@@ -125,13 +129,19 @@ Result<std::string> find_token_name(int directory_fd, uint32_t token_id);
 // Sends requests that change the pool. Each fails with EROFS on a read-only mount.
 class DirectoryControl {
  public:
-  explicit DirectoryControl(int directory_fd) : directory_fd_(directory_fd) {}
+  explicit DirectoryControl(int directory_fd);
+  // Shares the removal rights of `ancestor`, whose descriptor must stay open.
+  DirectoryControl(int directory_fd, const DirectoryControl& ancestor)
+      : directory_fd_(directory_fd),
+        root_fd_(ancestor.root_fd_),
+        write_token_(ancestor.write_token_) {}
 
   // FileSystem::pin_directory(). Only for root and the daemon's user.
   Result<void> pin_directory();
   // FileSystem::unpin_directory() for the child `name`, or "." for the pool's root. Fails with
   // ETXTBSY while a program uses one of the directories.
   Result<void> unpin_directory(std::string_view name);
+  // Fails with EBUSY if that would expose the files of a mount below the directory to removal.
   Result<void> create_cache_tree(const CacheTreeOptions& options);
   // FileSystem::unlink() with a condition.
   Result<void> unlink_if_unchanged(std::string_view name, const UnlinkCondition& condition);
@@ -149,7 +159,9 @@ class DirectoryControl {
   Result<void> send_request(unsigned request, void* arguments, uint64_t& token_field);
 
   int directory_fd_;
-  uint64_t write_token_ = 0;
+  int root_fd_;
+  uint64_t write_token_;
+  bool is_registered_ = false;
 };
 
 inline Result<void> unlink_if_unchanged(int directory_fd, std::string_view name,

@@ -13,7 +13,12 @@ namespace {
 
 class MountDirectory final : public DirectoryHandle {
  public:
-  explicit MountDirectory(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  explicit MountDirectory(FileDescriptor descriptor)
+      : descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))) {}
+  MountDirectory(FileDescriptor descriptor, const MountDirectory& ancestor)
+      : descriptor_(std::make_shared<FileDescriptor>(std::move(descriptor))),
+        root_descriptor_(ancestor.root_descriptor_),
+        control_(descriptor_->get(), ancestor.control_) {}
 
   Result<std::unique_ptr<DirectoryHandle>> open_directory(const std::string& path,
                                                           int flags) const override {
@@ -21,13 +26,13 @@ class MountDirectory final : public DirectoryHandle {
                           .mode = 0,
                           .resolve = RESOLVE_NO_SYMLINKS | RESOLVE_NO_XDEV};
     FileDescriptor descriptor(
-        static_cast<int>(syscall(SYS_openat2, descriptor_.get(), path.c_str(), &how, sizeof how)));
+        static_cast<int>(syscall(SYS_openat2, descriptor_->get(), path.c_str(), &how, sizeof how)));
     if (!descriptor.is_valid()) return make_lookup_error(errno);
-    return std::make_unique<MountDirectory>(std::move(descriptor));
+    return std::make_unique<MountDirectory>(std::move(descriptor), *this);
   }
 
   Result<void> read_entries(const EntryVisitor& visit_entry) override {
-    FileDescriptor descriptor(fcntl(descriptor_.get(), F_DUPFD_CLOEXEC, 0));
+    FileDescriptor descriptor(fcntl(descriptor_->get(), F_DUPFD_CLOEXEC, 0));
     const std::unique_ptr<DIR, int (*)(DIR*)> stream(
         descriptor.is_valid() ? fdopendir(descriptor.get()) : nullptr, closedir);
     if (!stream) return make_error(errno);
@@ -45,33 +50,33 @@ class MountDirectory final : public DirectoryHandle {
 
   Result<uint64_t> load_serial_number() const override {
     struct stat status {};
-    if (fstat(descriptor_.get(), &status) != 0) return make_error(errno);
+    if (fstat(descriptor_->get(), &status) != 0) return make_error(errno);
     return status.st_ino;
   }
 
   Result<std::set<std::string>> find_mount_points() const override {
-    return poolfs::find_mount_points(descriptor_.get());
+    return poolfs::find_mount_points(descriptor_->get());
   }
   Result<fuse::EntryState> get_entry_state(std::string_view name) const override {
-    return fuse::get_entry_state(descriptor_.get(), name);
+    return fuse::get_entry_state(descriptor_->get(), name);
   }
   Result<DirectoryPosition> get_directory_position() const override {
-    return fuse::get_directory_position(descriptor_.get());
+    return fuse::get_directory_position(descriptor_->get());
   }
   Result<InodeVersionPage> list_inode_versions(const InodeQuery& query) const override {
-    return fuse::list_inode_versions(descriptor_.get(), query);
+    return fuse::list_inode_versions(descriptor_->get(), query);
   }
   Result<SpaceUsage> get_space_usage() const override {
-    return fuse::get_space_usage(descriptor_.get());
+    return fuse::get_space_usage(descriptor_->get());
   }
   Result<std::string> find_host_name(uint32_t host_id) const override {
-    return fuse::find_host_name(descriptor_.get(), host_id);
+    return fuse::find_host_name(descriptor_->get(), host_id);
   }
   Result<std::string> find_token_name(uint32_t token_id) const override {
-    return fuse::find_token_name(descriptor_.get(), token_id);
+    return fuse::find_token_name(descriptor_->get(), token_id);
   }
   Result<void> reclaim_space(ReclaimScope scope) const override {
-    return fuse::reclaim_space(descriptor_.get(), scope);
+    return fuse::reclaim_space(descriptor_->get(), scope);
   }
   Result<void> unlink_cache_entry(std::string_view name, const UnlinkCondition& condition,
                                   const EntryScope& scope, bool ignores_use) override {
@@ -79,8 +84,9 @@ class MountDirectory final : public DirectoryHandle {
   }
 
  private:
-  const FileDescriptor descriptor_;
-  fuse::DirectoryControl control_{descriptor_.get()};  // Keeps its write token between removals.
+  const std::shared_ptr<const FileDescriptor> descriptor_;
+  const std::shared_ptr<const FileDescriptor> root_descriptor_ = descriptor_;
+  fuse::DirectoryControl control_{descriptor_->get()};  // Keeps its write token between removals.
 };
 
 }  // namespace

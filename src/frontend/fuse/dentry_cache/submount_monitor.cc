@@ -64,6 +64,18 @@ Result<bool> SubmountMonitor::has_mount_in_sealed_tree(
   });
 }
 
+Result<bool> SubmountMonitor::has_mount_below(InodeNumber directory, std::string_view name) {
+  return std::ranges::any_of(TRY(scanner_.list_submounts()), [&](const Submount& submount) {
+    const BindingKey key = resolve_known_names(submount);
+    MountPath path = directories_.copy_chain(key.parent_id);
+    path.push_back({.inode = kRootInode});
+    if (!name.empty()) return path.front().inode == directory && key.name == name;
+    // Without a further name, the first directory is the mount point itself.
+    if (key.name.empty() && path.front().inode == directory) return false;
+    return std::ranges::count(path, directory, &DentryMirror::Link::inode) != 0;
+  });
+}
+
 // It takes no stop token, since the kernel detaches the mounts after an EINTR too.
 Result<void> SubmountMonitor::check_rename(const BindingKey& source, const BindingKey& target,
                                            RenameMode mode, const PrepareWait& prepare_wait) {

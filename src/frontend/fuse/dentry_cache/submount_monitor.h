@@ -25,6 +25,8 @@ class SubmountMonitor {
   // Likewise for a sealed directory, which the DentryMirror lacks. `is_in_tree` takes a node ID.
   Result<bool> has_mount_in_sealed_tree(const BindingKey& key,
                                         const std::function<bool(uint64_t)>& is_in_tree);
+  // True if a mount is below `directory`. Unless `name` is empty, only one on that child counts.
+  Result<bool> has_mount_below(InodeNumber directory, std::string_view name);
   // Fails with EBUSY if this host's RENAME would break the invariant.
   Result<void> check_rename(const BindingKey& source, const BindingKey& target, RenameMode mode,
                             const PrepareWait& prepare_wait);

@@ -4,7 +4,9 @@
 #include "common/caller.h"
 #include "frontend/access/token_file.h"
 #include "frontend/fuse/pool_handler.h"
+#include "frontend/fuse/requests/reply_encoding.h"
 #include "frontend/mount_api/entry_state.h"
+#include "frontend/mount_api/removal_name.h"
 #include "fs/mount_support.h"
 
 namespace poolfs::fuse {
@@ -12,6 +14,11 @@ namespace {
 
 std::string_view get_name(const ControlArguments& arguments) {
   return {arguments.name.data(), strnlen(arguments.name.data(), arguments.name.size())};
+}
+
+bool needs_removal_rights(unsigned request) {
+  return request != kPinIoctl && request != kUnpinIoctl && request != kReclaimIoctl &&
+         request != kReclaimOrphansIoctl;
 }
 
 // Takes the fields that follow `arguments` from `fuse_request`.
@@ -55,6 +62,53 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
 }
 
 }  // namespace
+
+// The kernel sends a removal only for a name that exists, and only if its own checks permit it.
+std::optional<Reply> PoolHandler::answer_removal_name(const RequestContext& context,
+                                                      std::string_view name) {
+  const std::optional<RemovalName> removal = RemovalName::parse(name);
+  if (!removal) return std::nullopt;
+  const uint32_t opcode = context.request.header.opcode;
+  if (opcode == FUSE_LOOKUP) {
+    // The NodeTable lacks the node, so any request on it fails. Its owner passes the sticky check.
+    return context.request.write_reply(
+        encode_entry(nodes_.generate_alias_id(),
+                     {.mode = removal->is_directory ? uint32_t{S_IFDIR} : uint32_t{S_IFREG},
+                      .link_count = 1,
+                      .uid = context.caller.uid,
+                      .gid = context.caller.gid}));
+  }
+  write_tokens_.add_grant(
+      {removal->token, context.node.inode, context.caller.uid,
+       opcode == FUSE_RMDIR ? WriteTokens::kRemoveDirectory : WriteTokens::kRemoveFile});
+  return make_error(RemovalName::kAcceptedErrno);
+}
+
+// A Landlock rule applies to everything below its directory.
+bool PoolHandler::has_removal_rights(const RequestContext& context, uint64_t token) {
+  const auto has_rights = [&](InodeNumber directory) {
+    const uint32_t uid = context.caller.uid;
+    return write_tokens_.has_grant({token, directory, uid, WriteTokens::kRemoveFile}) &&
+           write_tokens_.has_grant({token, directory, uid, WriteTokens::kRemoveDirectory});
+  };
+  return has_rights(context.node.inode) || has_rights(kRootInode) ||
+         std::ranges::any_of(directories_.copy_chain(context.request.header.nodeid), has_rights,
+                             &DentryMirror::Link::inode);
+}
+
+// A mount can hide or protect files below the directory, which no token then covers.
+Result<void> PoolHandler::check_submounts(const RequestContext& context, unsigned request,
+                                          std::string_view name) {
+  // This removes only cache entries, which any host may evict.
+  if (!needs_removal_rights(request) || request == kUnlinkEntryIoctl) return {};
+  if (request == kCreateCacheTreeIoctl &&
+      TRY(file_system_.get_attributes(context.caller, context.node.inode)).cache_tree != 0) {
+    return {};
+  }
+  const bool has_mount = TRY(submount_monitor_.has_mount_below(
+      context.node.inode, request == kConditionalUnlinkIoctl ? name : std::string_view()));
+  return has_mount ? make_error(EBUSY) : Result<void>();
+}
 
 Reply PoolHandler::run_ioctl(const RequestContext& context) {
   const auto header = context.request.take_arguments<fuse_ioctl_in>();
@@ -111,11 +165,14 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
       if (!write_tokens_.has_grant({arguments.write_token, directory, context.caller.uid})) {
         return make_error(ENOKEY);
       }
+      if (needs_removal_rights(header.cmd) && !has_removal_rights(context, arguments.write_token))
+        return make_error(EKEYREJECTED);
       // A pin binds root too.
       if ((header.cmd == kPinIoctl || header.cmd == kUnpinIoctl) && !is_superuser(context.caller) &&
           (context.caller.is_id_mapped || context.caller.uid != geteuid())) {
         return make_error(EPERM);
       }
+      TRY(check_submounts(context, header.cmd, get_name(arguments)));
       TRY(header.cmd == kUnpinIoctl ? unpin_directory(context, get_name(arguments))
                                     : change_pool(file_system_, context.caller, directory,
                                                   header.cmd, arguments, context.request));

@@ -28,6 +28,7 @@ Reply PoolHandler::look_up_name(const RequestContext& context) {
       (is_own_request(context) && parse_node_name(key.name) != 0)) {
     return look_up_node(context, key);
   }
+  if (auto reply = answer_removal_name(context, key.name)) return *std::move(reply);
   const uint32_t thread_id = context.request.header.pid;
   // The kernel repeats a call only once, and a presumption can need that repetition.
   const bool may_presume =

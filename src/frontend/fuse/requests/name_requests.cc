@@ -127,6 +127,7 @@ Result<void> PoolHandler::remove_found_directory(
 
 Reply PoolHandler::remove_entry(const RequestContext& context) {
   const BindingKey key = context.take_name();
+  if (auto reply = answer_removal_name(context, key.name)) return *std::move(reply);
   record_link_removal(context, key);
   if (context.request.header.opcode == FUSE_UNLINK)
     return make_empty_reply(file_system_.unlink(context.caller, context.node.inode, key.name));
