@@ -61,6 +61,7 @@ Result<int> run_import(const PoolArguments& arguments) {
   const auto file_system = TRY(FileSystem::join(TRY(open_pool_with_timeout(arguments))));
   TRY(file_system->set_description("poolfs import"));
   const auto restorer = TRY(Restorer::join(TRY(open_pool_with_timeout(arguments))));
+  const bool had_tokens = TRY(load_token_file_version(*file_system)) != TokenFileVersion{};
   const ImportReport report = TRY(import_pool(*file_system, *restorer, STDIN_FILENO));
   if (const Result<void> result = reserve_revocation_space(*file_system); !result)
     spdlog::warn("cannot reserve space for `token revoke`: {}", describe_error(result.error()));
@@ -69,8 +70,12 @@ Result<int> run_import(const PoolArguments& arguments) {
     fmt::print("dropped {} of them: cache entries for which the pool has no room\n",
                report.oversized_count);
   }
-  for (const std::string& path : report.displaced_paths) {
-    fmt::print("moved a base directory to {}, since it holds a link to a sealed file\n", path);
+  for (const std::string& text : report.notices) fmt::print("{}\n", text);
+  if (!had_tokens && TRY(load_token_file_version(*file_system)) != TokenFileVersion{}) {
+    TRY(wait_for_listeners(*file_system));
+    fmt::print(
+        "imported the pool's first tokens: every listener now requires a token, unless it has "
+        "--allow-anonymous\n");
   }
   return report_omissions(report.omissions);
 }

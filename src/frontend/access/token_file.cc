@@ -116,6 +116,15 @@ Result<std::string> create_token(FileSystem& file_system, AccessToken token) {
   return secret;
 }
 
+Result<TokenMerge> merge_tokens(FileSystem& file_system, const TokenTable& other) {
+  TokenMerge merge;
+  TRY(append_change(file_system, {}, [&](const TokenTable& table) -> Result<std::string> {
+    merge = TRY(table.format_merge(other));
+    return merge.text;
+  }));
+  return merge;
+}
+
 Result<void> reserve_revocation_space(FileSystem& file_system) {
   auto [file, size, table] = TRY(read_token_file(file_system, {}, O_RDWR));
   return file ? reserve_space(*file, size, table, 0) : Result<void>();

@@ -30,6 +30,8 @@ Result<std::string> find_token_name(FileSystem& file_system, uint32_t token_id,
 
 // Returns the secret of the new token. Ignores `token.hash` and `token.creation_time`.
 Result<std::string> create_token(FileSystem& file_system, AccessToken token);
+// Appends TokenTable::format_merge() of `other`.
+Result<TokenMerge> merge_tokens(FileSystem& file_system, const TokenTable& other);
 // For a table that was copied. create_token() reserves this space itself.
 Result<void> reserve_revocation_space(FileSystem& file_system);
 // Succeeds on a full pool, and for a token that is revoked already.

@@ -67,6 +67,7 @@ Result<void> TokenTable::apply_line(std::string_view line) {
     AccessToken& token = tokens_.at(compute_token_id(line));
     token.is_revoked = true;
     token_ids_.erase(token.hash);
+    revoked_hashes_.insert(token.hash);
     return {};
   }
   if (operation != "create") return make_error(EINVAL, "unknown operation");
@@ -117,6 +118,33 @@ Result<std::string> TokenTable::format_creation(const AccessToken& token) const 
 Result<std::string> TokenTable::format_revocation(std::string_view name) const {
   TRY(check_revocation(name));
   return format_revocation_line(name);
+}
+
+Result<TokenMerge> TokenTable::format_merge(const TokenTable& other) const {
+  TokenMerge merge;
+  TokenTable table = *this;
+  const auto append_line = [&](std::string_view line) {
+    merge.text += line;
+    if (line.starts_with(kHeader)) line.remove_prefix(kHeader.size());
+    return table.apply_line(take_field(line, '\n'));
+  };
+  for (const TokenHash& hash : other.revoked_hashes_) {
+    if (const AccessToken* token = find_token(hash)) {
+      TRY(append_line(format_revocation_line(token->name)));
+      merge.revoked_names.push_back(token->name);
+    }
+  }
+  for (const auto& [id, token] : other.tokens_) {
+    if (token_ids_.contains(token.hash) || revoked_hashes_.contains(token.hash)) continue;
+    // A revoked token is added too, so that its entries have an origin and its secret stays
+    // invalid.
+    const Result<std::string> line = table.format_creation(token);
+    if (line) TRY(append_line(*line));
+    if (line && token.is_revoked) TRY(append_line(format_revocation_line(token.name)));
+    if (!token.is_revoked)
+      (line ? merge.added_names : merge.conflicting_names).push_back(token.name);
+  }
+  return merge;
 }
 
 std::string TokenTable::format_revocation_line(std::string_view name) {

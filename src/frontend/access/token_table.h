@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -34,6 +35,14 @@ struct AccessToken {
   bool operator==(const AccessToken&) const = default;
 };
 
+// What TokenTable::format_merge() changes. The lists have the names of tokens.
+struct TokenMerge {
+  std::string text;  // To append to the table.
+  std::vector<std::string> added_names;
+  std::vector<std::string> revoked_names;
+  std::vector<std::string> conflicting_names;  // Another token has the name, or its ID.
+};
+
 class TokenTable {
  public:
   // Fails with EIO unless `text` is a sequence of results of the two format functions.
@@ -42,6 +51,8 @@ class TokenTable {
   // Each returns the text to append to this table. A name can be reused after its revocation.
   Result<std::string> format_creation(const AccessToken& token) const;
   Result<std::string> format_revocation(std::string_view name) const;
+  // Adds the tokens and the revocations of `other`. No revoked secret becomes valid again.
+  Result<TokenMerge> format_merge(const TokenTable& other) const;
   // The result of format_revocation(), without its check.
   static std::string format_revocation_line(std::string_view name);
 
@@ -57,6 +68,7 @@ class TokenTable {
 
   std::map<uint32_t, AccessToken> tokens_;
   std::map<TokenHash, uint32_t> token_ids_;  // Without the revoked tokens.
+  std::set<TokenHash> revoked_hashes_;
 };
 
 std::string generate_token_secret();

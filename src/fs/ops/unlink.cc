@@ -123,10 +123,15 @@ Result<void> FileSystem::unlink(const Caller& caller, InodeNumber parent, std::s
 
 Result<void> TransferSupport::unlink_inode(FileSystem& file_system, const Caller& caller,
                                            InodeNumber parent, std::string_view name,
-                                           InodeNumber inode) {
+                                           InodeNumber inode,
+                                           std::optional<uint64_t> content_version) {
   return remove_child(
       *file_system.volume_, caller, parent, name, /*scope=*/nullptr,
-      [inode](Context&, const Inode& found) { return check_same_inode(found, inode); });
+      [&](Context&, const Inode& found) -> Result<bool> {
+        if (found.content_version != content_version.value_or(found.content_version))
+          return make_error(ErrorKind::kPreconditionFailed);
+        return check_same_inode(found, inode);
+      });
 }
 
 Result<void> FileSystem::unlink_entry(const Caller& caller, InodeNumber start,

@@ -34,15 +34,11 @@ tl::unexpected<Error> make_archive_error(archive* reader) {
 
 std::string_view view_text(const char* text) { return text != nullptr ? text : ""; }
 
-// Returns null at the end-of-archive marker.
+// Returns null at the end of the archive, which TarInput::check_end() verifies.
 Result<archive_entry*> read_header(archive* reader) {
   archive_entry* header = nullptr;
   const int status = archive_read_next_header(reader, &header);
-  if (status == ARCHIVE_EOF) {
-    // libarchive returns the same status if the stream ends in place of a header.
-    if (archive_filter_bytes(reader, 0) > archive_read_header_position(reader)) return nullptr;
-    return make_error(EBADMSG, "the tar stream is truncated: it has no end-of-archive marker");
-  }
+  if (status == ARCHIVE_EOF) return nullptr;
   // EILSEQ reports a name that is not in the locale's character set, whose bytes are kept.
   if (status == ARCHIVE_OK || (status == ARCHIVE_WARN && archive_errno(reader) == EILSEQ))
     return header;
@@ -139,20 +135,59 @@ Result<void> open_decompressor(archive* decompressor, GzipReader& input) {
   return {};
 }
 
+constexpr size_t kTarBlockSize = 512;
+
+// What libarchive does not report of the tar stream.
 struct TarInput {
-  static constexpr size_t kMaxPrefixSize = size_t{64} << 10;
+  // libarchive accepts special headers of up to 1 MiB.
+  static constexpr size_t kMinWindowSize = size_t{4} << 20;
+
+  void add_bytes(std::string_view bytes) {
+    if (window.size() > 4 * kMinWindowSize) {
+      window_offset += window.size() - kMinWindowSize;
+      window.erase(0, window.size() - kMinWindowSize);
+    }
+    if (const size_t index = bytes.find_last_not_of('\0'); index != std::string_view::npos)
+      data_end = window_offset + window.size() + index + 1;
+    window.append(bytes);
+  }
+
+  // Returns the special headers and the header that `reader` has read last.
+  std::string_view get_headers(archive* reader) const {
+    const auto offset = static_cast<uint64_t>(archive_read_header_position(reader));
+    return std::string_view(window).substr(
+        std::max(offset, window_offset) - window_offset,
+        static_cast<uint64_t>(archive_filter_bytes(reader, 0)) - offset);
+  }
+
+  // libarchive ends an archive at any block of zeros, and at the end of its input.
+  Result<void> check_end(archive* reader) const {
+    const auto end = static_cast<uint64_t>(archive_filter_bytes(reader, 0));
+    if (data_end > end) {
+      return make_error(EBADMSG,
+                        "the tar stream has data after the zeros at offset {}: it is damaged, or "
+                        "consists of several archives",
+                        archive_read_header_position(reader));
+    }
+    if (std::cmp_greater(end, archive_read_header_position(reader)) &&
+        data_end + kTarBlockSize <= end) {
+      return {};
+    }
+    return make_error(EBADMSG, "the tar stream is truncated: it has no end-of-archive marker");
+  }
 
   archive* decompressor = nullptr;
-  std::string prefix{};  // The first bytes of the tar stream.
+  std::string window{};  // The latest bytes.
+  uint64_t window_offset = 0;
+  uint64_t data_end = 0;  // Only zeros follow.
 };
 
-// libarchive ignores a global pax header, which tar writes only at the start of an archive.
-Result<void> check_global_header(std::string_view prefix) {
-  constexpr size_t kHeaderSize = 512;
+// libarchive ignores a global pax header.
+Result<void> check_global_header(std::string_view headers) {
   constexpr size_t kTypeOffset = 156;
-  if (prefix.size() < kHeaderSize || prefix[kTypeOffset] != 'g') return {};
+  if (headers.size() < kTarBlockSize || headers[kTypeOffset] != 'g') return {};
   // Each record has the form "SIZE KEY=VALUE\n", where SIZE counts all its bytes.
-  for (std::string_view records = prefix.substr(kHeaderSize);;) {
+  for (std::string_view records = headers.substr(kTarBlockSize);;) {
     size_t size = 0;
     std::from_chars(records.data(), records.data() + records.size(), size);
     const std::string_view record = records.substr(0, size);
@@ -171,13 +206,12 @@ Result<void> check_global_header(std::string_view prefix) {
 
 // An archive_read_callback, whose `context` is a TarInput.
 la_ssize_t read_decompressed_bytes(archive* reader, void* context, const void** bytes) {
-  auto& [decompressor, prefix] = *static_cast<TarInput*>(context);
+  TarInput& input = *static_cast<TarInput*>(context);
+  archive* decompressor = input.decompressor;
   size_t size = 0;
   la_int64_t offset = 0;
   const int status = archive_read_data_block(decompressor, bytes, &size, &offset);
-  if (status == ARCHIVE_OK)
-    prefix.append(static_cast<const char*>(*bytes),
-                  std::min(size, TarInput::kMaxPrefixSize - prefix.size()));
+  if (status == ARCHIVE_OK) input.add_bytes({static_cast<const char*>(*bytes), size});
   if (status == ARCHIVE_OK || status == ARCHIVE_EOF) return static_cast<la_ssize_t>(size);
   archive_copy_error(reader, decompressor);
   return ARCHIVE_FATAL;
@@ -207,12 +241,13 @@ Result<ImagePlan> read_entries(int descriptor, ImageStream& stream) {
   }
   ArchiveTree tree;
   while (archive_entry* header = TRY(read_header(reader))) {
+    TRY(check_global_header(tar_input.get_headers(reader)));
     const std::string_view path = view_text(archive_entry_pathname(header));
     if (const Result<void> result = add_entry(reader, header, path, tree, stream); !result)
       return add_error_context(path, result.error());
   }
   TRY(read_remaining_input(reader, tar_input));
-  TRY(check_global_header(tar_input.prefix));
+  TRY(tar_input.check_end(reader));
   return tree.make_plan();
 }
 

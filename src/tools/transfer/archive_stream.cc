@@ -212,6 +212,13 @@ ArchiveEntry decode_header(archive_entry* header, ExtendedAttributes& values) {
 
 }  // namespace
 
+// libarchive writes a pax header of any size, but reads at most 1 MiB.
+bool is_path_size_supported(size_t size) {
+  constexpr size_t kMaxHeaderSize = size_t{1} << 20;
+  constexpr size_t kMaxOtherFieldsSize = size_t{16} << 10;
+  return size <= kMaxHeaderSize - kMaxOtherFieldsSize;
+}
+
 Result<ArchiveWriter> ArchiveWriter::open(int descriptor) {
   ArchiveHandle handle(archive_write_new(), archive_write_free);
   // GNU tar warns of libarchive's own encoding of extended attributes.
@@ -244,7 +251,9 @@ Result<void> ArchiveWriter::write_entry(const ArchiveEntry& entry) {
 
 Result<ArchiveReader> ArchiveReader::open(int descriptor) {
   ArchiveHandle handle(archive_read_new(), archive_read_free);
+  // The checksums reveal a zeroed header, which this option skips.
   if (archive_read_support_format_tar(handle.get()) != ARCHIVE_OK ||
+      archive_read_set_options(handle.get(), "read_concatenated_archives") != ARCHIVE_OK ||
       archive_read_open_fd(handle.get(), descriptor, kStreamBlockSize) != ARCHIVE_OK) {
     return make_read_error(handle.get());
   }
@@ -274,9 +283,13 @@ Result<ArchiveEntry> ArchiveReader::read_entry() {
   if (values[kChecksumKey] != std::to_string(checksum_)) {
     return make_error(EBADMSG, "the stream is damaged: {} has a wrong checksum", entry.path);
   }
-  // Consumes tar's end marker, so that the writer of a pipe gets no EPIPE.
-  if (entry.is_trailer) archive_read_next_header(handle, &header);
   return entry;
+}
+
+bool ArchiveReader::has_further_entry() {
+  archive_entry* header = nullptr;
+  const int status = archive_read_next_header(handle_.get(), &header);
+  return status != ARCHIVE_EOF && status != ARCHIVE_FATAL;
 }
 
 }  // namespace poolfs

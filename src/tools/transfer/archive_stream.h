@@ -9,6 +9,10 @@ namespace poolfs {
 
 using ArchiveHandle = std::unique_ptr<archive, int (*)(archive*)>;
 
+// False if ArchiveReader refuses an entry whose header has paths of `size` bytes in total. A hard
+// link also has the path of its file, and a sparse file has its own path three times.
+bool is_path_size_supported(size_t size);
+
 class ArchiveWriter {
  public:
   static Result<ArchiveWriter> open(int descriptor);
@@ -31,6 +35,8 @@ class ArchiveReader {
   // Returns only an entry whose path and checksum are valid. The end of the stream is an error, so
   // the caller stops at the trailer.
   Result<ArchiveEntry> read_entry();
+  // Call it after the trailer. It consumes tar's end marker, so the writer of a pipe gets no EPIPE.
+  bool has_further_entry();
 
  private:
   explicit ArchiveReader(ArchiveHandle handle) : handle_(std::move(handle)) {}

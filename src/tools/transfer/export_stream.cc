@@ -8,9 +8,22 @@ namespace poolfs {
 
 Result<void> ExportStream::write_single_entry(const ArchiveEntry& entry) {
   const std::lock_guard lock(mutex_);
+  return write_or_omit_entry(entry).map([](bool) {});
+}
+
+Result<bool> ExportStream::write_or_omit_entry(const ArchiveEntry& entry, size_t link_target_size) {
+  constexpr size_t kPrintedSize = 300;
+  const std::string_view path = entry.path;
+  if (!is_path_size_supported(path.size() * (entry.regions.empty() ? 1 : 3) + link_target_size)) {
+    report_.omissions.push_back(
+        fmt::format("{}...{}: its path of {} bytes is too long for the stream",
+                    path.substr(0, kPrintedSize), path.substr(path.rfind('/')), path.size()));
+    return false;
+  }
   report_.byte_count += entry.content.get_bytes().size();
   ++report_.entry_count;
-  return writer_.write_entry(entry);
+  TRY(writer_.write_entry(entry));
+  return true;
 }
 
 Result<void> ExportStream::write_file(ArchiveEntry& entry, std::span<const SourceName> names) {
@@ -19,16 +32,17 @@ Result<void> ExportStream::write_file(ArchiveEntry& entry, std::span<const Sourc
   for (const SourceName& name : names) assign_name(name, entry.attributes.inode);
   if (!S_ISCHR(entry.attributes.mode) && !S_ISBLK(entry.attributes.mode))
     entry.attributes.device = 0;
-  entry.path = names.front().get_path();
-  entry.is_published = entry.attributes.publish_directory == names.front().get_parent();
   const std::lock_guard lock(mutex_);
-  report_.entry_count += names.size();
-  report_.byte_count += entry.content.get_bytes().size();
-  TRY(writer_.write_entry(entry));
+  for (bool is_written = false; !is_written && !names.empty(); names = names.subspan(1)) {
+    entry.path = names.front().get_path();
+    entry.is_published = entry.attributes.publish_directory == names.front().get_parent();
+    is_written = TRY(write_or_omit_entry(entry));
+  }
   entry.attributes.mode &= ALLPERMS;  // tar stores no file type for a hard link.
-  for (const SourceName& name : names.subspan(1)) {
-    TRY(writer_.write_entry(
-        {.path = name.get_path(), .attributes = entry.attributes, .is_hard_link = true}));
+  for (const SourceName& name : names) {
+    TRY(write_or_omit_entry(
+        {.path = name.get_path(), .attributes = entry.attributes, .is_hard_link = true},
+        entry.path.size()));
   }
   return {};
 }

@@ -54,6 +54,8 @@ class ExportStream {
   std::map<InodeNumber, std::string> take_displaced_inodes();
 
  private:
+  // Returns false if it has omitted `entry`. The caller holds `mutex_`.
+  Result<bool> write_or_omit_entry(const ArchiveEntry& entry, size_t link_target_size = 0);
   InodeNumber find_inode_locked(const SourceName& name) const;
 
   const SourceNames& source_;

@@ -5,6 +5,8 @@
 #include "common/os/environment.h"
 #include "common/thread/parallel_tasks.h"
 #include "fs/transfer_support.h"
+#include "tools/transfer/import_eviction_rules.h"
+#include "tools/transfer/import_tokens.h"
 
 namespace poolfs {
 
@@ -48,11 +50,16 @@ Result<void> ImportDirectories::try_add_directory(const ArchiveEntry& entry) {
   const Directory parent =
       entry.path == kRootEntryPath ? Directory{} : TRY(find_parent(entry.path));
   const std::string_view name = get_entry_name(entry.path);
+  if (TRY(is_token_table(file_system_, entry.path)))
+    return make_error(EEXIST, "it is a directory, and this pool has its token table there");
+  if (entry.replaces_base_entry) TRY(displace_sealed_links(entry.path));
+  const EvictionRules rules = TRY(merge_eviction_rules(file_system_, parent.inode, entry));
+  for (const std::string& text : rules.omissions) add_omission(text);
+  if (!rules.notice.empty()) add_notice(rules.notice);
   const auto restore_directory = [&] {
     return restorer_.restore_directory(parent.inode, name, entry.is_tree_root,
-                                       entry.attributes.is_independent);
+                                       rules.is_independent);
   };
-  if (entry.replaces_base_entry) TRY(displace_sealed_links(entry.path));
   Result<InodeNumber> result = restore_directory();
   if (!result && result.error().code == ENOTDIR) {
     TRY(file_system_.unlink({}, parent.inode, name));
@@ -61,9 +68,9 @@ Result<void> ImportDirectories::try_add_directory(const ArchiveEntry& entry) {
   const InodeNumber inode = TRY(std::move(result));
   if (entry.is_tree_root) TRY(TransferSupport::distribute_path(file_system_, {}, inode));
   const bool is_sealed = TRY(file_system_.get_attributes({}, inode)).is_sealed;
-  if (!is_sealed) TRY(restore_attributes(inode, entry));
+  if (!is_sealed) TRY(restore_attributes(inode, entry, rules.max_size));
   const std::lock_guard lock(mutex_);
-  const bool has_budget = entry.is_tree_root ? entry.max_size != 0 : parent.has_budget;
+  const bool has_budget = entry.is_tree_root ? rules.max_size != 0 : parent.has_budget;
   directories_[entry.path] = {inode, entry.is_tree_root, has_budget, entry.attributes,
                               entry.extended_attributes};
   if (entry.is_tree_root && has_budget) roots_with_budget_.push_back(inode);
@@ -85,6 +92,16 @@ Result<InodeNumber> ImportDirectories::find_parent_inode(std::string_view path) 
 
 Result<bool> ImportDirectories::has_budget(std::string_view path) {
   return TRY(find_parent(path)).has_budget;
+}
+
+void ImportDirectories::add_omission(std::string text) {
+  const std::lock_guard lock(mutex_);
+  omissions_.insert(std::move(text));
+}
+
+void ImportDirectories::add_notice(std::string text) {
+  const std::lock_guard lock(mutex_);
+  notices_.insert(std::move(text));
 }
 
 Result<bool> ImportDirectories::evict_entries() {
@@ -125,8 +142,8 @@ Result<void> ImportDirectories::displace_directory(std::string_view path, const 
   const std::string new_name =
       fmt::format(".base-{:x}", get_system_environment().generate_random());
   TRY(file_system_.rename({}, parent, top.name, parent, new_name, RenameMode::kNoReplace));
-  const std::lock_guard lock(mutex_);
-  displaced_paths_.push_back(fmt::format("{}/{}", get_entry_parent(path), new_name));
+  add_notice(fmt::format("moved a base directory to {}/{}, since it holds a link to a sealed file",
+                         get_entry_parent(path), new_name));
   return {};
 }
 
@@ -139,17 +156,19 @@ Result<void> ImportDirectories::displace_sealed_links(std::string_view path) {
 Result<void> ImportDirectories::remove_base_directory(std::string_view path) {
   BaseTree tree = TRY(list_base_tree(path));
   if (tree.has_sealed_file) return displace_directory(path, tree);
+  if (TRY(has_own_files(file_system_, tree.names.front().second.inode)))
+    return make_error(EISDIR, "this pool has a directory of that name, with changed files");
   for (; !tree.names.empty(); tree.names.pop_back()) {
     const auto& [directory, entry] = tree.names.back();
-    TRY(S_ISDIR(entry.type)
-            ? file_system_.remove_directory({}, directory, entry.name)
-            : TransferSupport::unlink_inode(file_system_, {}, directory, entry.name, entry.inode));
+    TRY(S_ISDIR(entry.type) ? file_system_.remove_directory({}, directory, entry.name)
+                            : TransferSupport::unlink_inode(file_system_, {}, directory, entry.name,
+                                                            entry.inode, /*content_version=*/0));
   }
   return {};
 }
 
-Result<void> ImportDirectories::restore_attributes(InodeNumber directory,
-                                                   const ArchiveEntry& entry) {
+Result<void> ImportDirectories::restore_attributes(InodeNumber directory, const ArchiveEntry& entry,
+                                                   uint64_t max_size) {
   const Attributes& source = entry.attributes;
   const auto result = file_system_.set_attributes(
       {}, directory, {.mode = source.mode, .uid = source.uid, .gid = source.gid});
@@ -160,16 +179,15 @@ Result<void> ImportDirectories::restore_attributes(InodeNumber directory,
         ((target.mode ^ source.mode) & ~(source.mode & ACCESSPERMS)) != 0) {
       return make_error(EBUSY, "it is pinned in this pool, with another owner or mode");
     }
-    const std::lock_guard lock(mutex_);
-    omissions_.push_back(fmt::format("the mode {:o} of {}: it is pinned in this pool with {:o}",
-                                     source.mode & ALLPERMS, entry.path, target.mode & ALLPERMS));
+    add_omission(fmt::format("the mode {:o} of {}: it is pinned in this pool with {:o}",
+                             source.mode & ALLPERMS, entry.path, target.mode & ALLPERMS));
   } else {
     TRY(result);
   }
   TRY(import_extended_attributes(file_system_, entry, directory));
   if (!entry.is_tree_root) return {};
   CacheTreeOptions options{.label = entry.label};
-  if (entry.max_size != 0) options.max_size = entry.max_size;
+  if (max_size != 0) options.max_size = max_size;
   return restorer_.set_tree_options(directory, options);
 }
 

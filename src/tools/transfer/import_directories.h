@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "poolfs/restorer.h"
 #include "tools/transfer/archive_entry.h"
@@ -24,7 +25,8 @@ class ImportDirectories {
       : file_system_(file_system), restorer_(restorer) {}
 
   // Creates the directory unless it exists, and sets its owner, mode and cache tree. It replaces a
-  // file of another type. Thread-safe.
+  // file of another type. It omits a budget or an independence that this pool's own files lack.
+  // Thread-safe.
   Result<void> add_directory(const ArchiveEntry& entry);
   // Adds the ancestors of `path` again that another host has removed, except for the root of a
   // cache tree. Thread-safe.
@@ -32,14 +34,17 @@ class ImportDirectories {
   // Thread-safe.
   Result<InodeNumber> find_parent_inode(std::string_view path);
   // Frees the name of the directory at `path` for a file. Fails with EISDIR if anything below it is
-  // not from the base image. Thread-safe.
+  // not as in the base image. Thread-safe.
   Result<void> remove_base_directory(std::string_view path);
   // True if the stream gives the cache tree of the file at `path` a budget. Thread-safe.
   Result<bool> has_budget(std::string_view path);
   // Evicts a few entries of each such tree. Returns false if none has any.
   Result<bool> evict_entries();
-  const std::vector<std::string>& get_displaced_paths() const { return displaced_paths_; }
-  const std::vector<std::string>& get_omissions() const { return omissions_; }
+  // Both ignore a repeated `text`. Thread-safe.
+  void add_omission(std::string text);
+  void add_notice(std::string text);
+  const std::set<std::string>& get_omissions() const { return omissions_; }
+  const std::set<std::string>& get_notices() const { return notices_; }
   // Call it last, since each new name changes the times of its directory.
   Result<void> complete_directories();
 
@@ -65,13 +70,14 @@ class ImportDirectories {
   // A merged directory could not give the name of a sealed file to another file.
   Result<void> displace_sealed_links(std::string_view path);
   Result<Directory> find_parent(std::string_view path);
-  Result<void> restore_attributes(InodeNumber directory, const ArchiveEntry& entry);
+  Result<void> restore_attributes(InodeNumber directory, const ArchiveEntry& entry,
+                                  uint64_t max_size);
 
   FileSystem& file_system_;
   Restorer& restorer_;
   std::mutex mutex_;
-  std::vector<std::string> displaced_paths_;
-  std::vector<std::string> omissions_;
+  std::set<std::string> omissions_;
+  std::set<std::string> notices_;
   std::vector<InodeNumber> roots_with_budget_;
   std::map<std::string, Directory, std::less<>> directories_;
 };

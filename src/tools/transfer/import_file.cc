@@ -7,6 +7,7 @@
 
 #include "common/extended_attributes.h"
 #include "common/units.h"
+#include "tools/transfer/import_tokens.h"
 
 namespace poolfs {
 namespace {
@@ -52,6 +53,27 @@ class FileImporter {
         content_(file.entry.content.get_bytes()),
         attributes_(make_attributes(file.entry, parent)) {}
 
+  // Each path that cannot take the file is an omission, and the next one replaces it.
+  static Result<void> import_paths(FileSystem& file_system, Restorer& restorer,
+                                   ImportDirectories& directories, const LinkedFile& file,
+                                   std::span<const std::string> paths) {
+    for (; !paths.empty(); paths = paths.subspan(1)) {
+      const std::string& path = paths.front();
+      if (TRY(is_token_table(file_system, path))) {
+        TRY(import_tokens(file_system, directories, file.entry));
+        continue;
+      }
+      const Result<void> result =
+          FileImporter(file_system, restorer, directories, file,
+                       TRY(directories.find_parent_inode(path)), path, paths.subspan(1))
+              .import_once();
+      if (!is_name_conflict(result)) return result;
+      directories.add_omission(describe_error(add_entry_path(path, result).error()));
+    }
+    return {};
+  }
+
+ private:
   Result<void> import_once() {
     const Result<Attributes> existing = file_system_.lookup({}, parent_, name_);
     if (existing && S_ISDIR(existing->mode)) {
@@ -67,7 +89,6 @@ class FileImporter {
                               TRY(decode_extended_attributes(file_.entry.extended_attributes)))));
   }
 
- private:
   // An equal file of the base image, or of an interrupted import, needs no second copy.
   Result<bool> is_equal_to(InodeNumber inode) {
     ArchiveEntry existing{.attributes = TRY(file_system_.get_attributes({}, inode))};
@@ -106,12 +127,8 @@ class FileImporter {
 
   // A sealed file cannot get a further link.
   Result<void> copy_to_missing_paths(InodeNumber inode) {
-    const std::vector<std::string> paths = TRY(find_missing_paths(inode));
-    if (paths.empty()) return {};
-    const InodeNumber parent = TRY(directories_.find_parent_inode(paths[0]));
-    return FileImporter(file_system_, restorer_, directories_, file_, parent, paths[0],
-                        std::span(paths).subspan(1))
-        .import_once();
+    return import_paths(file_system_, restorer_, directories_, file_,
+                        TRY(find_missing_paths(inode)));
   }
 
   Result<void> keep_existing_file(InodeNumber inode) {
@@ -185,6 +202,10 @@ class FileImporter {
 
   Result<void> create_links(InodeNumber inode) {
     for (const std::string& path : link_paths_) {
+      if (TRY(is_token_table(file_system_, path))) {
+        TRY(import_tokens(file_system_, directories_, file_.entry));
+        continue;
+      }
       const InodeNumber parent = TRY(directories_.find_parent_inode(path));
       const auto link_file = [&] {
         return restorer_.link_file(inode, parent, get_entry_name(path));
@@ -197,7 +218,12 @@ class FileImporter {
         const auto existing = file_system_.lookup({}, parent, get_entry_name(path));
         if (existing && existing->is_sealed && TRY(is_equal_to(existing->inode))) continue;
       }
-      TRY(add_entry_path(path, result));
+      result = add_entry_path(path, result);
+      if (is_name_conflict(result)) {
+        directories_.add_omission(describe_error(result.error()));
+      } else {
+        TRY(result);
+      }
     }
     return {};
   }
@@ -234,10 +260,9 @@ Result<void> import_file(FileSystem& file_system, Restorer& restorer,
       for (const std::string& path : file.link_paths)
         TRY(directories.restore_removed_parents(path));
     }
-    const InodeNumber parent = TRY(directories.find_parent_inode(file.entry.path));
-    return FileImporter(file_system, restorer, directories, file, parent, file.entry.path,
-                        file.link_paths)
-        .import_once();
+    std::vector<std::string> paths{file.entry.path};
+    paths.insert(paths.end(), file.link_paths.begin(), file.link_paths.end());
+    return FileImporter::import_paths(file_system, restorer, directories, file, paths);
   });
 }
 

@@ -14,9 +14,14 @@ struct LinkedFile {
 Result<bool> is_droppable(Restorer& restorer, ImportDirectories& directories,
                           const LinkedFile& file);
 
-// Gives `file` each of its names, and replaces what has them. Fails with EFBIG for a file above
-// the pool's capacity, and for a cache entry that exceeds both the limit of its tree and the free
-// space. Thread-safe.
+// True if the pool has something else under a name, and must keep it.
+inline bool is_name_conflict(const Result<void>& result) {
+  return !result && (result.error().code == EISDIR || result.error().code == EROFS);
+}
+
+// Gives `file` each of its names, and replaces what has them. Adds each conflict to the omissions.
+// Fails with EFBIG for a file above the pool's capacity, and for a cache entry that exceeds both
+// the limit of its tree and the free space. Thread-safe.
 Result<void> import_file(FileSystem& file_system, Restorer& restorer,
                          ImportDirectories& directories, const LinkedFile& file);
 

@@ -84,10 +84,12 @@ class Importer {
     if (!entry) return tl::make_unexpected(entry.error());
     TRY(directories_.complete_directories());
     report.oversized_count = oversized_count_;
-    report.omissions = std::move(omissions_);
+    if (reader.has_further_entry())
+      report.omissions.emplace_back(
+          "the input after the stream's trailer; import each export by itself");
     std::ranges::copy(directories_.get_omissions(), std::back_inserter(report.omissions));
     std::ranges::copy(filter.list_omissions(), std::back_inserter(report.omissions));
-    report.displaced_paths = directories_.get_displaced_paths();
+    std::ranges::copy(directories_.get_notices(), std::back_inserter(report.notices));
     return report;
   }
 
@@ -152,8 +154,8 @@ class Importer {
     const std::lock_guard lock(mutex_);
     if (result.error().code == EFBIG && TRY(is_droppable(restorer_, directories_, file))) {
       ++oversized_count_;
-    } else if (result.error().code == EISDIR || result.error().code == EROFS) {
-      omissions_.push_back(describe_error(result.error()));
+    } else if (is_name_conflict(result)) {
+      directories_.add_omission(describe_error(result.error()));
     } else {
       return result;
     }
@@ -163,9 +165,8 @@ class Importer {
   FileSystem& file_system_;
   Restorer& restorer_;
   ImportDirectories directories_;
-  std::mutex mutex_;  // Guards the members below.
+  std::mutex mutex_;  // Guards the member below.
   uint64_t oversized_count_ = 0;
-  std::vector<std::string> omissions_;
 };
 
 }  // namespace

@@ -10,8 +10,8 @@ struct ImportReport {
   uint64_t oversized_count = 0;  // Cache entries that were dropped, since they did not fit.
   // For each file that could not take its name: the path and the cause.
   std::vector<std::string> omissions;
-  // The new paths of base directories that had to yield their name, and could not be removed.
-  std::vector<std::string> displaced_paths;
+  // The changes of this pool's own directories, cache trees and tokens.
+  std::vector<std::string> notices;
 };
 
 // Reads a stream of export_pool() from `descriptor`. Both hosts belong to the target pool. If the
