@@ -63,7 +63,7 @@ class FileImporter {
         TRY(import_tokens(file_system, directories, file.entry));
         continue;
       }
-      const Result<void> result =
+      Result<void> result =
           FileImporter(file_system, restorer, directories, file,
                        TRY(directories.find_parent_inode(path)), path, paths.subspan(1))
               .import_once();
