@@ -1,8 +1,5 @@
 #include "server/memory_server.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -13,21 +10,7 @@ namespace poolfs {
 namespace {
 
 constexpr unsigned kMaxDefaultThreadCount = 16;
-constexpr std::chrono::milliseconds kAcceptRetryDelay{200};
 constexpr uint64_t kMaxScrubRate = uint64_t{8} << 20;  // From a disk, in bytes per second.
-
-// These only free the memory of a peer that has vanished or stopped reading. It can reconnect.
-constexpr int kKeepAliveIdleSeconds = 30;
-constexpr int kKeepAliveIntervalSeconds = 10;
-constexpr int kPeerTimeoutMilliseconds = 60'000;
-
-// Accepted sockets inherit these options.
-Result<void> configure_peer_timeout(int listener) {
-  TRY(set_socket_option(listener, SOL_SOCKET, SO_KEEPALIVE, 1));
-  TRY(set_socket_option(listener, IPPROTO_TCP, TCP_KEEPIDLE, kKeepAliveIdleSeconds));
-  TRY(set_socket_option(listener, IPPROTO_TCP, TCP_KEEPINTVL, kKeepAliveIntervalSeconds));
-  return set_socket_option(listener, IPPROTO_TCP, TCP_USER_TIMEOUT, kPeerTimeoutMilliseconds);
-}
 
 Result<SocketAddress> resolve_listen_address(const ServerOptions& options) {
   const auto addresses = resolve_address(options.listen_address);
@@ -44,22 +27,11 @@ Result<SocketAddress> resolve_listen_address(const ServerOptions& options) {
   return addresses->front();
 }
 
-// Returns false unless `error` is a lack of descriptors or memory. Otherwise it closes the surplus
-// connections of the whole process, and waits until a retry may succeed.
-bool try_free_resources(ServerProcess& process, const Error& error) {
-  if (error.code != EMFILE && error.code != ENFILE && error.code != ENOMEM && error.code != ENOBUFS)
-    return false;
-  size_t closed_count = 0;
-  std::unique_lock lock(process.registry_mutex);
-  for (SessionRegistry* registry : process.registries)
-    closed_count += registry->close_surplus_gates();
-  lock.unlock();
-  spdlog::warn("{}; closed {} idle connections", describe_error(error), closed_count);
-  std::this_thread::sleep_for(kAcceptRetryDelay);
-  return true;
-}
-
 }  // namespace
+
+Result<std::shared_ptr<Listener>> open_server_port(const ServerOptions& options) {
+  return Listener::open_port(TRY(resolve_listen_address(options)), options.process);
+}
 
 Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<MappedPool> pool,
                                                           const ServerOptions& options) {
@@ -135,6 +107,8 @@ MemoryServer::MemoryServer(std::shared_ptr<MappedPool> pool, const TokenKey& key
 }
 
 MemoryServer::~MemoryServer() {
+  is_stopping_ = true;
+  if (listener_) listener_->set_handler({});
   if (context_.replica) context_.replica->close_links();
   const std::scoped_lock lock(context_.process->registry_mutex);
   context_.process->registries.erase(&context_.registry);
@@ -150,12 +124,12 @@ std::vector<Region> MemoryServer::list_failed_regions() const {
 }
 
 Result<void> MemoryServer::open_port(const ServerOptions& options) {
-  SocketAddress address = TRY(resolve_listen_address(options));
-  // The lock comes before the listener: it proves that no predecessor can resume a write.
+  listener_ = options.listener;
+  const SocketAddress address = listener_ ? SocketAddress() : TRY(resolve_listen_address(options));
+  // The lock comes before the first client: it proves that no predecessor can resume a write.
   if (pool_) pool_lock_ = TRY(pool_->acquire_server_lock());
-  listener_ = TRY(open_listener(address));
-  address_ = address.format_text();
-  return configure_peer_timeout(listener_.get());
+  if (!listener_) listener_ = TRY(Listener::open_port(address, context_.process));
+  return {};
 }
 
 Result<void> MemoryServer::start_threads(const ServerOptions& options) {
@@ -170,34 +144,22 @@ Result<void> MemoryServer::start_threads(const ServerOptions& options) {
   while (event_loops_.size() < thread_count) {
     event_loops_.push_back(TRY(EventLoop::start(context_, limits)));
   }
-  acceptor_ = std::jthread(std::bind_front(&MemoryServer::accept_connections, this),
-                           !options.token_file.empty());
+  listener_->set_handler(
+      std::bind_front(&MemoryServer::admit_client, this, !options.token_file.empty()));
   return {};
 }
 
-void MemoryServer::accept_connections(const std::stop_token& stop_token, bool has_token) {
-  const std::stop_callback waker(stop_token, [this] { shutdown(listener_.get(), SHUT_RDWR); });
+void MemoryServer::admit_client(bool has_token, AcceptedSocket accepted) {
   const FileDescriptor no_file;
-  for (size_t accepted_count = 0; !stop_token.stop_requested();) {
-    AcceptedSocket accepted;
-    SocketAddress& peer = accepted.peer_address;
-    accepted.socket.reset(
-        accept4(listener_.get(), peer.get_pointer(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (!accepted.socket.is_valid()) {
-      try_free_resources(*context_.process,
-                         make_system_error("cannot accept a connection").value());
-      continue;
-    }
-    // The check needs a descriptor too.
-    while (!has_token && !stop_token.stop_requested()) {
-      accepted.admission =
-          check_local_peer(accepted.socket, peer, pool_ ? pool_->get_file() : no_file);
-      if (accepted.admission || !try_free_resources(*context_.process, accepted.admission.error()))
-        break;
-    }
-    if (stop_token.stop_requested()) return;
-    event_loops_[accepted_count++ % event_loops_.size()]->add_socket(std::move(accepted));
+  // The check needs a descriptor too.
+  while (!has_token && !is_stopping_) {
+    accepted.admission = check_local_peer(accepted.socket, accepted.peer_address,
+                                          pool_ ? pool_->get_file() : no_file);
+    if (accepted.admission || !try_free_resources(*context_.process, accepted.admission.error()))
+      break;
   }
+  if (is_stopping_) return;
+  event_loops_[accepted_count_++ % event_loops_.size()]->add_socket(std::move(accepted));
 }
 
 }  // namespace poolfs

@@ -8,7 +8,7 @@
 
 #include "pool/mapped/mapped_pool.h"
 #include "server/durable/durable_file.h"
-#include "server/event_loop.h"
+#include "server/listener.h"
 #include "server/truncation_guard.h"
 
 namespace poolfs {
@@ -27,7 +27,10 @@ struct ServerOptions {
   // If set, the server is durable, and reads only these ascending regions from its file on demand.
   std::optional<std::vector<Region>> paged_regions{};
   std::shared_ptr<ServerProcess> process{};  // Null selects a new one.
+  std::shared_ptr<Listener> listener{};      // Null opens `listen_address`.
 };
+
+Result<std::shared_ptr<Listener>> open_server_port(const ServerOptions& options);
 
 // Executes the batches of remote hosts on a mapped pool. It knows nothing of files.
 class MemoryServer {
@@ -47,8 +50,8 @@ class MemoryServer {
   ~MemoryServer();
 
   // The numeric HOST:PORT on which the server listens.
-  const std::string& get_address() const { return address_; }
-  std::string get_url() const { return std::string(kTcpScheme) + address_; }
+  const std::string& get_address() const { return listener_->get_address(); }
+  std::string get_url() const { return std::string(kTcpScheme) + get_address(); }
   const ServerStatistics& get_statistics() const { return context_.statistics; }
   // Of a durable server. After an error, it confirms nothing more.
   Result<void> get_disk_failure() const;
@@ -66,7 +69,7 @@ class MemoryServer {
  private:
   Result<void> open_port(const ServerOptions& options);
   Result<void> start_threads(const ServerOptions& options);
-  void accept_connections(const std::stop_token& stop_token, bool has_token);
+  void admit_client(bool has_token, AcceptedSocket accepted);
 
   // Destruction runs from the bottom up, so the lock is released after the last batch.
   std::shared_ptr<MappedPool> pool_;
@@ -75,9 +78,9 @@ class MemoryServer {
   std::unique_ptr<DurableFile> durable_file_;
   ServerContext context_;
   std::vector<std::unique_ptr<EventLoop>> event_loops_;
-  FileDescriptor listener_;
-  std::string address_;
-  std::jthread acceptor_;
+  std::shared_ptr<Listener> listener_;
+  size_t accepted_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
 };
 
 }  // namespace poolfs

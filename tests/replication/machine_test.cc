@@ -6,6 +6,7 @@
 
 #include "common/bits.h"
 #include "machine_fixture.h"
+#include "tools/replicas/change_lock.h"
 #include "tools/replicas/replica_service.h"
 
 namespace poolfs::test {
@@ -190,6 +191,52 @@ TEST_F(MachineTest, SecondOfTwoConcurrentRemovalsIsRefused) {
   EXPECT_EQ(results[1 - refused_index].exit_status, 0);
   EXPECT_THAT(results[refused_index].standard_error, HasSubstr("would have 2 machines"));
   expect_machines({0, 2 - refused_index, 3});
+}
+
+using ChangeLockTest = MachineTest;
+
+TEST_F(ChangeLockTest, SilentMachineGrantsNoLease) {
+  start_pool(3, 0);
+  const std::vector<std::string> machines = load_table().list_machines();
+  machines_[1].server.stop_process(SIGKILL);
+  ChangeLock lock(machines, key_, [] {});
+  EXPECT_OK(lock.confirm_leases({machines_[0].address, machines_[2].address}));
+  const Result<void> result = lock.confirm_leases(machines);
+  ASSERT_ERRNO(result, ECONNREFUSED);
+  EXPECT_THAT(result.error().message, HasSubstr(machines_[1].address));
+}
+
+TEST_F(ChangeLockTest, CommandWaitsForTheNewOwnerOfAnExpiredLease) {
+  start_pool(3, 0);
+  ControlClient client(machines_[1].address, key_);
+  const auto request_lease = [&](uint64_t command_id, uint64_t milliseconds) {
+    const MachineMessage request{{.command_id = command_id, .lease_milliseconds = milliseconds}};
+    return REQUIRE(send_machine_request(client, request)).command_id;
+  };
+  constexpr uint64_t kOtherId = 1;
+  bool has_waited = false;
+  const std::vector<std::string> machines = load_table().list_machines();
+  ChangeLock lock(machines, key_, [&] {
+    has_waited = true;
+    request_lease(kOtherId, 0);
+  });
+  for (uint64_t owner_id = 0; owner_id != kOtherId; owner_id = request_lease(kOtherId, 3'600'000))
+    request_lease(owner_id, 0);
+  EXPECT_OK(lock.confirm_leases(machines));
+  EXPECT_TRUE(has_waited);
+}
+
+TEST_F(MachineTest, WaitingMachineWithoutTheActiveLevelIsRefused) {
+  start_pool(3, 1);
+  setenv("POOLFS_TEST_HIGHEST_LEVEL", std::to_string(kHighestLevel + 1).c_str(), 1);
+  for (const size_t index : {0, 1, 2}) {
+    machines_[index].server.stop_process(SIGTERM);
+    start_machine(index);
+    wait_until_redundant();
+  }
+  run_poolfs_checked({"upgrade", url_, "--activate"});
+  expect_refusal(make_command("add", {3}), "but the pool's active level is");
+  unsetenv("POOLFS_TEST_HIGHEST_LEVEL");
 }
 
 TEST_F(MachineTest, EmptyServerIgnoresTheTableOfAnotherPool) {

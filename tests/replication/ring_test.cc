@@ -14,7 +14,7 @@
 #include "replication_fixture.h"
 #include "support/test_pool.h"
 #include "tools/cluster/server_set.h"
-#include "tools/replicas/machine_ring.h"
+#include "tools/replicas/stored_files.h"
 
 namespace poolfs::test {
 namespace {

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "common/net/socket_address.h"
+#include "pool/remote/replicas/machine_client.h"
 #include "tools/replicas/replication_report.h"
 
 namespace poolfs {
@@ -15,19 +16,37 @@ struct PromoteArguments {
   bool is_forced = false;
 };
 
+// The server of a machine without a name runs, but serves none of its files.
+Result<void> check_machine_names(const PoolUrl& url, size_t member_index, const TokenKey& key) {
+  const MachineTable table = fetch_machine_table(url.machines, key).value_or(MachineTable());
+  if (member_index >= table.partitions.size()) return {};
+  for (const ReplicaSite& site : table.partitions[member_index].list_sites()) {
+    const Result<MachineMessage> reply = exchange_machine_table(site.machine, key, {});
+    if (!reply || reply->pool_id != table.pool_id || reply->machine == site.machine) continue;
+    return make_error(EBUSY,
+                      "{0} is running, but its server does not know that name, and its file may be "
+                      "later; start it with --this-machine {0}, or stop it",
+                      site.machine);
+  }
+  return {};
+}
+
 Result<int> run_promote(const PromoteArguments& arguments) {
   const std::string& location = arguments.pool.location;
   if (!location.starts_with(kTcpScheme)) {
     return make_error(EINVAL, "{}: POOL must be the tcp:// URL of the running servers", location);
   }
   const TokenKey key = TRY(load_token_key(arguments.pool.options.token_file));
+  const PoolUrl url = TRY(parse_pool_url(location));
   const std::vector<MemberReport> members =
-      fetch_member_reports(TRY(parse_pool_url(location)), key, {.timeout = kStatusTimeout});
+      fetch_member_reports(url, key, {.timeout = kStatusTimeout});
   int exit_status = kExitSuccess;
   for (size_t index = 0; index < members.size(); ++index) {
     if (members[index].find_primary() != nullptr) {
       fmt::print("member {}: has a primary\n", index);
-    } else if (const auto address = promote_replica(members[index], key, arguments.is_forced)) {
+    } else if (const auto address = check_machine_names(url, index, key).and_then([&] {
+                 return promote_replica(members[index], key, arguments.is_forced);
+               })) {
       fmt::print("member {}: promoted {}\n", index, *address);
     } else {
       fmt::print(stderr, "member {}: {}\n", index, describe_error(address.error()));

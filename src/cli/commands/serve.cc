@@ -15,6 +15,7 @@
 #include "tools/replicas/replica_storage.h"
 #include "tools/replicas/ring_formatter.h"
 #include "tools/replicas/ring_machine.h"
+#include "tools/replicas/stored_files.h"
 
 namespace poolfs {
 namespace {
@@ -101,7 +102,11 @@ Result<void> check_partition_count(const Superblock& superblock, const ServeArgu
                                    const MachineTable& table) {
   const size_t count = arguments.new_pool.partition_count <= 1 ? table.partitions.size()
                                                                : arguments.new_pool.partition_count;
-  if (superblock.partitions.count == count) return {};
+  // A server that has reached no pool at its start assumes the default count. The placement of a
+  // member does not depend on the count, and the surplus members stay unused.
+  const bool is_assumed = arguments.new_pool.partition_count <= 1 && !table.is_recorded();
+  if (superblock.partitions.count == count || (is_assumed && superblock.partitions.count < count))
+    return {};
   if (superblock.is_partitioned()) {
     return make_error(EINVAL,
                       "the pool has {0} partitions, not {1}; start again without --partitions, or "
@@ -117,8 +122,17 @@ Result<void> check_partition_count(const Superblock& superblock, const ServeArgu
 Result<void> plan_ring(ServeArguments& arguments, const TokenKey& key) {
   MakePoolOptions options = arguments.new_pool;
   RingOptions& ring = arguments.ring;
-  if (options.partition_count <= 1)
+  if (options.partition_count <= 1) {
     options.partition_count = TRY(choose_partition_count(ring, arguments.pool_path, key));
+  } else if (options.partition_count < ring.machines.size() &&
+             options.partition_count !=
+                 TRY(choose_partition_count(ring, arguments.pool_path, key))) {
+    // Only an existing pool that gets its second copy may have more machines than partitions.
+    return make_error(EINVAL,
+                      "--partitions is {}, but each of the {} machines needs one; omit it for an "
+                      "existing pool",
+                      options.partition_count, ring.machines.size());
+  }
   ring.partition_count = options.partition_count;
   if (options.size == 0) return {};
   if (!arguments.is_temporary) TRY(check_pool_survives_logout(arguments.pool_path));
@@ -130,10 +144,8 @@ Result<void> plan_ring(ServeArguments& arguments, const TokenKey& key) {
 
 // A file that is missing or damaged is checked when it is copied from its peer.
 Result<void> check_existing_file(const ReplicaServiceOptions& options) {
-  const auto superblock = MappedPool::open_path(options.path).and_then([](const auto& pool) {
-    return fetch_unchecked_superblock(*pool);
-  });
-  if (!superblock || !has_valid_checksum(*superblock)) return {};
+  const std::optional<Superblock> superblock = read_stored_superblock(options.path);
+  if (!superblock) return {};
   if (superblock->label.geometry.is_striped()) return make_striped_pool_error(options.path);
   const Result<void> result = options.check_superblock(*superblock);
   if (!result) return add_error_context(options.path.native(), result.error());
@@ -163,7 +175,7 @@ Result<int> serve_ring(ServeArguments& arguments, const TokenKey& key) {
   };
   ReplicaGroup group;
   RingMachine machine(arguments.ring, arguments.options, key, record, group);
-  const std::vector<ReplicaServiceOptions> replicas = machine.plan_first_replicas();
+  const std::vector<ReplicaServiceOptions> replicas = machine.plan_missing_replicas();
   for (const ReplicaServiceOptions& options : replicas) TRY(check_existing_file(options));
   TRY(check_reported_level({.pool_url = {record.get_table().list_members()}}, key));
   TRY(machine.start_servers(replicas));

@@ -7,6 +7,7 @@
 namespace poolfs {
 
 inline constexpr uint32_t kMachineTableLevel = 1;
+inline constexpr uint32_t kPortProbeLevel = 2;
 
 struct MachineMessageFields {
   uint64_t message_size = sizeof(MachineMessageFields);
@@ -17,6 +18,9 @@ struct MachineMessageFields {
   // In a request, the command that asks for the machine's change lock, or 0. In a reply, its owner.
   uint64_t command_id = 0;
   uint64_t lease_milliseconds = 0;  // Only in a request. 0 releases the lock.
+  // From level 2 on. A request may name a port, and its reply then has the errno of a bind, or 0.
+  uint64_t probed_port = 0;
+  uint64_t port_error_code = 0;
 };
 
 // The body of kMachineRequest and of kMachineReply. The machine merges the request's table into its

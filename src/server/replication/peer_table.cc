@@ -31,11 +31,15 @@ const Peer* PeerTable::find_process(uint64_t process_id) const {
   return peer == peers_.end() ? nullptr : &*peer;
 }
 
-void PeerTable::record_request(const std::string& address, uint64_t process_id) {
-  if (!address.empty() && peers_.size() < kMaxPeerCount && find_process(process_id) == nullptr &&
+void PeerTable::add_address(const std::string& address) {
+  if (peers_.size() < kMaxPeerCount &&
       std::ranges::find(peers_, address, &Peer::address) == peers_.end()) {
     peers_.push_back({address});
   }
+}
+
+void PeerTable::record_request(const std::string& address, uint64_t process_id) {
+  if (!address.empty() && find_process(process_id) == nullptr) add_address(address);
 }
 
 void PeerTable::record_status(const std::string& address, const ReplicaStatusFields& status) {

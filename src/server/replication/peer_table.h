@@ -21,6 +21,7 @@ class PeerTable {
   std::vector<Peer> list_responsive_peers() const;
 
   void set_configured_address(const std::string& address);
+  void add_address(const std::string& address);
   void record_request(const std::string& address, uint64_t process_id);
   void record_status(const std::string& address, const ReplicaStatusFields& status);
   void record_failure(const std::string& address);

@@ -234,6 +234,7 @@ bool Replica::is_replacement(const ReplicaStatusFields& peer) const {
 }
 
 void Replica::poll_servers() {
+  for (const std::string& address : assignment_.further_addresses) peers_.add_address(address);
   for (const Peer& peer : peers_.get_peers()) {
     environment_.send_request(
         peer.address,

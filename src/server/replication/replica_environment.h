@@ -44,6 +44,7 @@ struct ReplicaAssignment {
   bool prefers_primary_role = false;
   uint64_t table_version = 0;
   bool is_leaving = false;
+  std::vector<std::string> further_addresses{};  // Are polled like `peer_address`.
 };
 
 // The primary's end of a log: an ordered stream in both directions, which may break at any byte.

@@ -3,9 +3,11 @@
 #include <numeric>
 
 #include "admin/pool_member.h"
+#include "common/net/socket_address.h"
 #include "common/text.h"
-#include "tools/replicas/machine_ring.h"
+#include "pool/pool_url.h"
 #include "tools/replicas/replication_report.h"
+#include "tools/replicas/stored_files.h"
 
 namespace poolfs {
 namespace {

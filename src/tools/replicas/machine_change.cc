@@ -11,13 +11,14 @@
 #include "pool/remote/replicas/machine_client.h"
 #include "server/durable/durable_file.h"
 #include "tools/replicas/change_lock.h"
-#include "tools/replicas/machine_ring.h"
+#include "tools/replicas/site_plan.h"
 
 namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kPollPeriod{50};
 constexpr std::chrono::seconds kPrimaryTimeout{5};
+constexpr std::chrono::seconds kSourceExitTimeout{5};
 // The machines also pass the table on, so one that does not answer need not delay a move.
 constexpr std::chrono::milliseconds kPublicationGracePeriod{100};
 // A replica needs further space for its sums file.
@@ -28,11 +29,6 @@ const ReplicaStatus* find_any_primary(std::span<const MemberReport> members) {
     if (const ReplicaStatus* primary = member.find_primary()) return primary;
   }
   return nullptr;
-}
-
-bool is_current(const MemberReport& member, const ReplicaReport& replica) {
-  return replica.status &&
-         (&*replica.status == member.find_primary() || &*replica.status == member.find_backup());
 }
 
 // Until a table is recorded, the placement follows from the order of the URL's machines.
@@ -70,7 +66,8 @@ Result<MachineTable> discover_table(const PoolUrl& url, const TokenKey& key) {
   for (size_t index = 0; index < members.size(); ++index) {
     for (const ReplicaSite& site : table.partitions.at(index).replicas) {
       for (const ReplicaReport& replica : members[index].replicas) {
-        if (!is_current(members[index], replica) || replica.status->file_index != site.file_index)
+        if (!is_current_replica(members[index], replica) ||
+            replica.status->file_index != site.file_index)
           continue;
         const uint16_t port = TRY(split_address(replica.address)).port;
         current_addresses[site.machine] = replace_port(replica.address, port - site.file_index);
@@ -80,11 +77,18 @@ Result<MachineTable> discover_table(const PoolUrl& url, const TokenKey& key) {
   for (auto& [listed_name, address] : current_addresses) {
     const Result<MachineMessage> reply = exchange_machine_table(address, key, {});
     if (!reply) return add_error_context(address, reply.error());
-    if (reply->table.list_machines().size() != url.machines.size()) {
+    if (const size_t count = reply->table.list_machines().size();
+        count != url.machines.size() && count != table.list_machines().size()) {
       return make_error(EINVAL, "the URL lists {} machines, but `--machines` of {} lists {}",
                         url.machines.size(), address, reply->table.list_machines().size());
     }
     address = reply->machine;
+  }
+  // A machine that is catching up has no current replica.
+  for (const std::string& machine : table.list_machines()) {
+    if (current_addresses.contains(machine)) continue;
+    const Result<MachineMessage> reply = exchange_machine_table(machine, key, {});
+    if (reply && !reply->machine.empty()) current_addresses[machine] = reply->machine;
   }
   for (PartitionAssignment& assignment : table.partitions) {
     for (ReplicaSite& site : assignment.replicas) {
@@ -122,18 +126,18 @@ Result<std::string> resolve_removed_machine(const std::string& machine, const To
                     fmt::join(table.list_machines(), ", "));
 }
 
-// Returns the number of replicas that each machine gains.
-Result<std::map<std::string, uint64_t>> count_planned_moves(MachineTable table,
-                                                            const MachineChange& change) {
-  std::map<std::string, uint64_t> move_counts;
+Result<std::vector<ReplicaSite>> list_planned_targets(MachineTable table,
+                                                      const MachineChange& change) {
+  std::vector<ReplicaSite> targets;
   std::map<std::string, std::string> machines_by_address;
   for (PartitionAssignment& assignment : table.partitions) {
     if (assignment.is_moving()) finish_move(assignment);
   }
   while (const std::optional<ReplicaMove> move = plan_next_move(table, change)) {
     begin_move(table, *move);
-    finish_move(table.partitions[move->partition_index]);
-    ++move_counts[move->target_machine];
+    PartitionAssignment& assignment = table.partitions[move->partition_index];
+    targets.push_back(assignment.replicas[assignment.target_index]);
+    finish_move(assignment);
   }
   // Machines on one host must not share a port, whichever replicas later moves give them.
   for (const std::string& machine : change.list_final_machines(table)) {
@@ -147,7 +151,7 @@ Result<std::map<std::string, uint64_t>> count_planned_moves(MachineTable table,
                         table.first_moved_file_index + table.partitions.size());
     }
   }
-  return move_counts;
+  return targets;
 }
 
 // A partition has no primary for a moment during each handover or failover.
@@ -155,7 +159,7 @@ Result<std::vector<MemberReport>> wait_for_primaries(const MachineTable& table,
                                                      const TokenKey& key) {
   for (const auto deadline = std::chrono::steady_clock::now() + kPrimaryTimeout;;) {
     const bool is_last_poll = std::chrono::steady_clock::now() >= deadline;
-    std::vector<MemberReport> members = fetch_member_reports({table.list_members()}, key);
+    std::vector<MemberReport> members = fetch_partition_reports(table, key);
     const auto member = std::ranges::find(members, nullptr, &MemberReport::find_primary);
     if (member == members.end()) return members;
     if (is_last_poll) {
@@ -166,16 +170,45 @@ Result<std::vector<MemberReport>> wait_for_primaries(const MachineTable& table,
   }
 }
 
-// Returns the space that the files of one replica take.
-Result<uint64_t> check_partitions(const MachineTable& table, const TokenKey& key) {
+// Returns the space that the files of the largest replica take.
+uint64_t compute_max_replica_space(std::span<const MemberReport> members) {
   uint64_t size = 0;
-  for (const MemberReport& member :
-       TRY(fetch_serving_members(table, key, kMachineTableLevel, "a change of its machines"))) {
+  for (const MemberReport& member : members) {
     const ReplicaStatus& primary = *member.find_primary();
     size =
         std::max(size, compute_replica_space(primary.get_required_size(), primary.is_durable != 0));
   }
   return size;
+}
+
+// Checks that the server of `machine` can run the replicas at its sites of `targets`.
+Result<void> check_server(const std::string& machine, const TokenKey& key, uint64_t active_level,
+                          std::span<const ReplicaSite> targets) {
+  const StatusRequest request{.process_id = generate_random_id()};
+  ControlClient client(machine, key);
+  const Result<ReplicaStatus> status = client.fetch_status(request);
+  if (!status) return make_silent_machine_error(machine, status.error());
+  if (status->highest_level < active_level) {
+    return make_error(EPROTONOSUPPORT,
+                      "{}: its server supports only levels up to {}, but the pool's active level "
+                      "is {}; upgrade it",
+                      machine, status->highest_level, active_level);
+  }
+  for (const ReplicaSite& target : targets) {
+    if (target.machine != machine || status->highest_level < kPortProbeLevel) continue;
+    const std::string address = target.get_address();
+    const Result<MachineMessage> reply =
+        send_machine_request(client, {{.probed_port = TRY(split_address(address)).port}, machine});
+    if (!reply) return make_silent_machine_error(machine, reply.error());
+    if (reply->port_error_code == 0) continue;
+    // The server may have the port itself, for a replica that is leaving.
+    const Result<ReplicaStatus> owner = ControlClient(address, key).fetch_status(request);
+    if (owner && owner->process_id == status->process_id) continue;
+    const Error cause{static_cast<int>(reply->port_error_code), ""};
+    return make_error(cause.code, "{}: its server cannot open the port for a moved replica: {}",
+                      address, describe_error(cause));
+  }
+  return {};
 }
 
 Result<void> check_machine_count(const MachineTable& table, const MachineChange& change) {
@@ -186,7 +219,7 @@ Result<void> check_machine_count(const MachineTable& table, const MachineChange&
                       "each failover; name a replacement with --add",
                       machines.size(), kMinRingSize);
   }
-  if (machines.size() > table.partitions.size() && !change.added_machines.empty()) {
+  if (machines.size() > std::max(table.partitions.size(), table.list_machines().size())) {
     return make_error(
         EINVAL,
         "the pool would have {} machines, but has only {} partitions; create a pool "
@@ -200,8 +233,10 @@ Result<void> check_change(const MachineTable& table, const TokenKey& key,
                           const MachineChange& change) {
   TRY(check_machine_count(table, change));
   const std::vector<std::string> machines = change.list_final_machines(table);
-  const uint64_t replica_size = TRY(check_partitions(table, key));
-  auto move_counts = TRY(count_planned_moves(table, change));
+  const std::vector<MemberReport> members =
+      TRY(fetch_serving_members(table, key, kMachineTableLevel, "a change of its machines"));
+  const uint64_t replica_size = compute_max_replica_space(members);
+  const std::vector<ReplicaSite> targets = TRY(list_planned_targets(table, change));
   const auto replies = exchange_machine_tables(machines, key, {});
   std::map<uint64_t, std::string> machines_by_process;
   for (size_t index = 0; index < machines.size(); ++index) {
@@ -216,12 +251,17 @@ Result<void> check_change(const MachineTable& table, const TokenKey& key,
         !is_new) {
       return make_error(EINVAL, "{} and {} are the same machine", entry->second, machine);
     }
-    const uint64_t needed_size = move_counts[machine] * replica_size;
-    if (needed_size > reply.free_bytes) {
-      return make_error(ENOSPC, "{}: has {} free, and needs {} for {} further replicas", machine,
-                        format_size(reply.free_bytes), format_size(needed_size),
-                        move_counts[machine]);
+    if (!reply.machine.empty() && reply.machine != machine) {
+      return make_error(EINVAL,
+                        "{0}: its server has the name {1}; start it with --this-machine {0}",
+                        machine, reply.machine);
     }
+    const uint64_t move_count = std::ranges::count(targets, machine, &ReplicaSite::machine);
+    if (const uint64_t needed_size = move_count * replica_size; needed_size > reply.free_bytes) {
+      return make_error(ENOSPC, "{}: has {} free, and needs {} for {} further replicas", machine,
+                        format_size(reply.free_bytes), format_size(needed_size), move_count);
+    }
+    TRY(check_server(machine, key, members.front().find_primary()->active_level, targets));
   }
   return {};
 }
@@ -229,25 +269,23 @@ Result<void> check_change(const MachineTable& table, const TokenKey& key,
 class MachineChanger {
  public:
   MachineChanger(MachineTable table, const TokenKey& key, const MachineChange& change,
-                 const ChangeObserver& observer)
-      : table_(std::move(table)), key_(key), change_(change), observer_(observer) {}
+                 const ChangeObserver& observer, ChangeLock& lock)
+      : table_(std::move(table)), key_(key), change_(change), observer_(observer), lock_(lock) {}
 
   Result<MachineTable> run_moves() {
     while (true) {
       publish_table();
-      const std::optional<ReplicaMove> move = plan_next_move(table_, change_);
-      auto moving = std::ranges::find_if(table_.partitions, [&](const auto& assignment) {
-        return assignment.is_moving() && !awaits_removal(assignment);
-      });
-      if (moving == table_.partitions.end() && !move)
-        moving = std::ranges::find_if(table_.partitions, &PartitionAssignment::is_moving);
-      if (moving != table_.partitions.end()) {
-        TRY(poll_move(moving - table_.partitions.begin()));
-      } else if (move) {
-        // Another command may have run while this one was paused beyond its leases.
-        TRY(check_machine_count(table_, change_));
-        begin_move(table_, *move);
-      } else if (is_pool_redundant()) {
+      MoveAction action = MoveAction::kAwaitArbiter;
+      bool is_moving = false;
+      for (uint32_t index = 0; index < table_.partitions.size(); ++index) {
+        if (action != MoveAction::kAwaitArbiter || !table_.partitions[index].is_moving()) continue;
+        is_moving = true;
+        action = TRY(poll_move(index));
+      }
+      if (action != MoveAction::kAwaitArbiter) continue;
+      if (plan_next_move(table_, change_)) {
+        TRY(begin_next_move());
+      } else if (!is_moving && is_pool_redundant()) {
         return table_;
       }
     }
@@ -273,11 +311,21 @@ class MachineChanger {
 
   bool is_silent(const std::string& machine) const { return silent_machines_.contains(machine); }
 
-  // A move needs an arbiter. It gets another only when further moves have changed the machines.
-  bool awaits_removal(const PartitionAssignment& assignment) const {
-    return std::ranges::all_of(list_arbiter_machines(table_, assignment), [&](const auto& machine) {
+  Result<void> begin_next_move() {
+    std::vector<std::string> machines = table_.list_machines();
+    std::erase_if(machines, [this](const std::string& machine) {
       return change_.is_removed(machine) && is_silent(machine);
     });
+    if (const Result<void> result = lock_.confirm_leases(machines); !result) {
+      wait_for_next_poll("waiting for " + describe_error(result.error()));
+      return {};
+    }
+    // Another command may have run while this one was paused beyond its leases.
+    const MachineTable earlier_table = table_;
+    publish_table();
+    TRY(check_machine_count(table_, change_));
+    if (table_ == earlier_table) begin_move(table_, plan_next_move(table_, change_).value());
+    return {};
   }
 
   void wait_for_next_poll(const std::string& progress) const {
@@ -286,10 +334,11 @@ class MachineChanger {
   }
 
   bool is_pool_redundant() const {
-    const std::vector<MemberReport> members = fetch_member_reports({table_.list_members()}, key_);
+    const std::vector<MemberReport> members = fetch_partition_reports(table_, key_);
     // With an earlier table, a pair may have a removed machine as its arbiter.
     const auto member = std::ranges::find_if_not(members, [&](const MemberReport& report) {
-      return report.is_redundant() &&
+      return report.is_redundant() && report.find_primary()->is_leaving == 0 &&
+             report.find_backup()->is_leaving == 0 &&
              std::min(report.find_primary()->table_version, report.find_backup()->table_version) >=
                  table_.get_version();
     });
@@ -299,40 +348,19 @@ class MachineChanger {
     return false;
   }
 
-  Result<void> poll_move(size_t partition_index) {
-    PartitionAssignment& assignment = table_.partitions[partition_index];
-    const MemberAddresses addresses = assignment.list_addresses();
-    const MemberReport member = fetch_member_report(addresses, key_, {.is_from_server = true});
-    const auto find_replica = [&](size_t index) -> const ReplicaReport& {
-      return *std::ranges::find(member.replicas, addresses[index], &ReplicaReport::address);
-    };
-    if (member.replicas.size() < addresses.size()) {
-      return make_error(EINVAL, "two of {} are the same server", fmt::join(addresses, ", "));
-    }
-    const std::string source = assignment.source.value().machine;
-    const std::string description =
-        fmt::format("partition {} from {} to {}", partition_index, source,
-                    assignment.replicas[assignment.target_index].machine);
-    // The source's server stops by itself, once the partition has two other copies.
-    const Result<ReplicaStatus>& source_status = find_replica(2).status;
-    if (member.is_redundant() && is_current(member, find_replica(0)) &&
-        is_current(member, find_replica(1)) &&
-        (!source_status || source_status->role == ReplicaRole::kUnreplicated)) {
-      finish_move(assignment);
-      observer_.report_step("moved a replica of " + description);
-      return {};
-    }
+  // A source that reaches the primary removes its file by itself, and so frees its space.
+  bool should_await_source(const MemberReport& member) {
+    const auto& [address, status] = member.replicas[2];
+    const auto now = std::chrono::steady_clock::now();
+    if (!source_deadline_) source_deadline_ = now + kSourceExitTimeout;
+    return now < *source_deadline_ && status && status->role != ReplicaRole::kUnreplicated &&
+           std::ranges::count(member.find_primary()->peer_addresses, address) != 0;
+  }
+
+  std::string describe_wait(const PartitionAssignment& assignment,
+                            const MemberReport& member) const {
     std::string state;
-    for (const uint32_t index : {0U, 1U}) {
-      const auto& [address, status] = find_replica(index);
-      if (!status && change_.is_removed(assignment.replicas[index].machine)) {
-        if (source_status || !change_.is_removed(source)) {
-          restore_move_source(assignment, index);
-        } else {
-          finish_move(assignment);  // A further move replaces this replica.
-        }
-        return {};
-      }
+    for (const auto& [address, status] : std::span(member.replicas).first(2)) {
       if (!status) {
         state = fmt::format(": waiting for {}: {}", address, describe_error(status.error()));
       } else if (status->role == ReplicaRole::kJoining) {
@@ -340,17 +368,45 @@ class MachineChanger {
                             format_size(status->get_required_size()));
       }
     }
+    if (member.find_primary() == nullptr) state += ": waiting for a primary";
     const std::vector<std::string> arbiters = list_arbiter_machines(table_, assignment);
     if (std::ranges::all_of(arbiters, std::bind_front(&MachineChanger::is_silent, this)))
       state += fmt::format(": waiting for an arbiter on {}", fmt::join(arbiters, " or "));
-    wait_for_next_poll("moving a replica of " + description + state);
-    return {};
+    return state;
+  }
+
+  Result<MoveAction> poll_move(uint32_t partition_index) {
+    PartitionAssignment& assignment = table_.partitions[partition_index];
+    const MemberAddresses addresses = assignment.list_addresses();
+    const MemberReport member =
+        fetch_partition_report(table_, partition_index, key_, {.is_from_server = true});
+    if (member.replicas.size() < addresses.size() ||
+        member.replicas[addresses.size() - 1].address != addresses.back()) {
+      return make_error(EINVAL, "two of {} are the same server", fmt::join(addresses, ", "));
+    }
+    const std::string description = fmt::format(
+        "partition {} from {} to {}", partition_index, assignment.source.value().machine,
+        assignment.replicas[assignment.target_index].machine);
+    MoveStep step = decide_move_step(table_, partition_index, member, change_);
+    if (step.action == MoveAction::kFinish && should_await_source(member))
+      step = {MoveAction::kWait, assignment};
+    if (step.assignment == assignment) {
+      wait_for_next_poll("moving a replica of " + description + describe_wait(assignment, member));
+      return step.action;
+    }
+    assignment = step.assignment;
+    source_deadline_.reset();
+    if (step.action == MoveAction::kFinish)
+      observer_.report_step("moved a replica of " + description);
+    return step.action;
   }
 
   MachineTable table_;
   const TokenKey& key_;
   const MachineChange& change_;
   const ChangeObserver& observer_;
+  ChangeLock& lock_;
+  std::optional<std::chrono::steady_clock::time_point> source_deadline_;
   std::set<std::string> silent_machines_;  // At the latest publication.
 };
 
@@ -393,8 +449,8 @@ Result<MachineTable> load_machine_table(const PoolUrl& url, const TokenKey& key)
 
 Result<MachineTable> change_machines(const PoolUrl& url, const TokenKey& key, MachineChange change,
                                      const ChangeObserver& observer) {
-  const ChangeLock lock(TRY(load_machine_table(url, key)).list_machines(), key,
-                        [&] { observer.show_progress(kChangeLockProgress); });
+  ChangeLock lock(TRY(load_machine_table(url, key)).list_machines(), key,
+                  [&] { observer.show_progress(kChangeLockProgress); });
   MachineTable table = TRY(load_machine_table(url, key));
   for (std::string& machine : change.added_machines)
     machine = TRY(resolve_added_machine(machine, key));
@@ -405,7 +461,7 @@ Result<MachineTable> change_machines(const PoolUrl& url, const TokenKey& key, Ma
       return make_error(EINVAL, "{}: is both added and removed", machine);
   }
   TRY(check_change(table, key, change));
-  table = TRY(MachineChanger(std::move(table), key, change, observer).run_moves());
+  table = TRY(MachineChanger(std::move(table), key, change, observer, lock).run_moves());
   for (const std::string& machine : change.added_machines) {
     if (std::ranges::count(table.list_machines(), machine) != 0) continue;
     observer.report_step(fmt::format(

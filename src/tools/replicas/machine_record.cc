@@ -9,15 +9,29 @@
 
 #include "pool/mapped/side_file.h"
 #include "pool/remote/replicas/machine_client.h"
+#include "tools/replicas/stored_files.h"
 
 namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kStartGracePeriod{200};
 
-// A machine without a name listens on the default port.
-bool is_unnamed_machine(const std::string& machine) {
-  return machine == get_replica_address(remove_port(machine), 0) && is_local_address(machine);
+bool has_machine(const MachineTable& table, const std::string& machine) {
+  return std::ranges::count(table.list_machines(), machine) != 0;
+}
+
+// True if `address` is local, and has the port of `own_machine`, or the default port without one.
+bool is_own_address(const std::string& address, const std::string& own_machine) {
+  const std::string own_address = own_machine.empty() ? get_unnamed_address() : own_machine;
+  return address == remove_port(address) + own_address.substr(remove_port(own_address).size()) &&
+         is_local_address(address);
+}
+
+// The socket does not listen, so it keeps no replica of this process from opening the port.
+Result<void> check_free_port(const std::string& address) {
+  SocketAddress socket_address = TRY(resolve_address(address)).front();
+  TRY(bind_socket(socket_address));
+  return {};
 }
 
 Result<std::string> find_listed_machine(const RingOptions& ring) {
@@ -46,10 +60,14 @@ MachineRecord::MachineRecord(const std::filesystem::path& path, ServerProcess& p
 }
 
 Result<void> MachineRecord::load_table(const RingOptions& ring, const TokenKey& key) {
+  ring_ = ring;
   own_machine_ = TRY(find_listed_machine(ring));
-  if (const auto superblock = find_stored_superblock(path_))
-    pool_id_ = superblock->geometry.hash_seed;
   const MachineTable stored_table = TRY(read_stored_table());
+  for (const auto& [file_index, superblock] : read_stored_superblocks(path_)) {
+    // A file of an earlier pool may be left.
+    if (superblock && (pool_id_ == 0 || superblock->geometry.hash_seed == stored_table.pool_id))
+      pool_id_ = superblock->geometry.hash_seed;
+  }
   set_pool_id(stored_table.pool_id);
   if (const Result<void> result = merge_table(stored_table); !result)
     return make_error(EXDEV, "{}: {}; remove it", table_path_, result.error().message);
@@ -60,23 +78,26 @@ Result<void> MachineRecord::load_table(const RingOptions& ring, const TokenKey& 
     }
   }
   if (!table_.is_recorded()) table_ = TRY(choose_initial_table(ring, key));
+  resolve_own_machine();
   return {};
 }
 
 Result<MachineTable> MachineRecord::choose_initial_table(const RingOptions& ring,
                                                          const TokenKey& key) {
-  const auto has_own_machine = [this](const MachineTable& table) {
-    return std::ranges::count(table.list_machines(), own_machine_) != 0;
-  };
   Result<MachineTable> listed_table = plan_initial_table(ring);
-  const bool is_listed = listed_table && has_own_machine(*listed_table);
+  // With fewer partitions than machines, a listed machine may have no replica.
+  const bool is_listed =
+      listed_table && std::ranges::any_of(ring.machines, [this](const std::string& machine) {
+        return get_replica_address(machine, 0) == own_machine_;
+      });
   if (is_listed && pool_id_ != 0) return listed_table;
   // A machine that is removed, or is to be added, waits, also if its own list has it.
   bool is_waiting = ignored_table_.is_recorded();
   for (const auto& reply : exchange_machine_tables(ring.machines, key, {}, kStartGracePeriod)) {
     if (!reply || reply->pool_id == 0 || reply->table.is_recorded() || pool_id_ != 0) continue;
     const bool has_same_size = reply->table.list_machines().size() == ring.machines.size();
-    if (!has_own_machine(reply->table) && !(is_listed && has_same_size)) return reply->table;
+    const bool has_own_machine = has_machine(reply->table, own_machine_);
+    if (!has_own_machine && !(is_listed && has_same_size)) return reply->table;
     is_waiting &= reply->pool_id == ignored_table_.pool_id;
   }
   if (is_waiting) {
@@ -97,23 +118,34 @@ MachineTable MachineRecord::get_table() {
 }
 
 std::string MachineRecord::get_own_machine() {
-  std::unique_lock lock(mutex_);
-  if (!own_machine_.empty()) return own_machine_;
-  const std::vector<std::string> machines = table_.list_machines();
-  lock.unlock();
-  const auto machine = std::ranges::find_if(machines, is_unnamed_machine);
-  lock.lock();
-  if (machine != machines.end()) own_machine_ = *machine;
+  const std::scoped_lock lock(mutex_);
   return own_machine_;
 }
 
-bool MachineRecord::is_listed_in(const MachineTable& table) {
-  std::unique_lock lock(mutex_);
-  const std::string own_machine = own_machine_;
-  lock.unlock();
-  return std::ranges::any_of(table.list_machines(), [&](const std::string& machine) {
-    return own_machine.empty() ? is_unnamed_machine(machine) : machine == own_machine;
+void MachineRecord::resolve_own_machine() {
+  const std::string own_machine = find_own_machine(get_table());
+  const std::scoped_lock lock(mutex_);
+  if (!own_machine.empty() && !has_machine(table_, own_machine_)) own_machine_ = own_machine;
+}
+
+// The table may have another name of this machine than --machines, such as its IP address.
+std::string MachineRecord::find_own_machine(const MachineTable& table) {
+  std::string own_machine = get_own_machine();
+  if (own_machine.empty()) own_machine = find_listed_machine(ring_).value_or("");
+  if (!ring_.own_machine.empty() || has_machine(table, own_machine)) return own_machine;
+  std::vector<std::string> machines = table.list_machines();
+  for (const PartitionAssignment& assignment : table.partitions) {
+    if (own_machine.empty() && assignment.source) machines.push_back(assignment.source->machine);
+  }
+  const auto machine = std::ranges::find_if(machines, [&](const std::string& candidate) {
+    return is_own_address(candidate, own_machine);
   });
+  return machine != machines.end() ? *machine : own_machine;
+}
+
+void MachineRecord::set_listen_address(std::string address) {
+  const std::scoped_lock lock(mutex_);
+  listen_address_ = std::move(address);
 }
 
 Result<void> MachineRecord::merge_table(MachineTable table) {
@@ -122,7 +154,7 @@ Result<void> MachineRecord::merge_table(MachineTable table) {
   if (pool_id_ == 0) {
     std::ignore = table.merge_table(ignored_table_);  // `table` may precede this machine's removal.
     lock.unlock();
-    const bool is_listed = is_listed_in(table);
+    const bool is_listed = has_machine(table, find_own_machine(table));
     lock.lock();
     if (!is_listed && pool_id_ == 0) {
       ignored_table_ = table;
@@ -159,8 +191,14 @@ Result<ByteBuffer> MachineRecord::handle_request(const Frame& frame) {
                         .command_id = lock_owner_id_},
                        own_machine_,
                        table_};
+  const std::string probed_address =
+      replace_port(listen_address_, static_cast<uint16_t>(request.probed_port));
   lock.unlock();
-  if (reply.machine.empty() && is_unnamed_machine(request.machine)) reply.machine = request.machine;
+  if (reply.machine.empty() && is_own_address(request.machine, "")) reply.machine = request.machine;
+  if (request.probed_port != 0) {
+    const Result<void> result = check_free_port(probed_address);
+    reply.port_error_code = result ? 0 : result.error().code;
+  }
   return encode_machine_message(FrameType::kMachineReply, reply);
 }
 

@@ -7,10 +7,14 @@
 #include "common/bits.h"
 #include "pool/partitioned/member_connection.h"
 #include "pool/remote/remote_pool.h"
-#include "tools/replicas/replication_report.h"
+#include "pool/remote/replicas/machine_client.h"
+#include "tools/replicas/site_plan.h"
+#include "tools/replicas/stored_files.h"
 
 namespace poolfs {
 namespace {
+
+constexpr std::chrono::seconds kCreationDelay{1};
 
 std::optional<SocketAddress> find_local_address(const std::string& address) {
   const auto candidates = resolve_address(replace_port(address, 0));
@@ -29,17 +33,23 @@ Result<void> check_machine_count(size_t count) {
                     count, kMinRingSize, kMaxMemberCount);
 }
 
-// A machine that does not answer may have a pool, so all must answer.
+Result<std::set<uint64_t>> list_empty_processes(const RingOptions& ring,
+                                                const std::vector<MemberAddresses>& members,
+                                                const TokenKey& key) {
+  const std::vector<MemberReport> reports = fetch_member_reports({members}, key);
+  return check_absence_of_pool(ring.machines, reports,
+                               exchange_machine_tables(ring.machines, key, {}));
+}
+
+// Listed machines may have been removed from a pool, of which another listed machine has just lost
+// its files. The delay lets that pool's other machines send it their table.
 Result<void> create_first_member(const RingOptions& ring,
                                  const std::vector<MemberAddresses>& members,
                                  const std::filesystem::path& path, const TokenKey& key) {
-  for (const MemberReport& member : fetch_member_reports({members}, key)) {
-    for (const ReplicaReport& replica : member.replicas) {
-      if (replica.status && replica.status->record.state == FileState::kAbsent) continue;
-      return make_error(EAGAIN, "creates no pool while {} {}", replica.address,
-                        replica.status ? "has a file" : "does not answer");
-    }
-  }
+  const std::set<uint64_t> process_ids = TRY(list_empty_processes(ring, members, key));
+  std::this_thread::sleep_for(kCreationDelay);
+  if (TRY(list_empty_processes(ring, members, key)) != process_ids)
+    return make_error(EAGAIN, "creates no pool while a server restarts");
   if (!ring.make_first_member) {
     return make_error(ENOENT, "{}: no machine has a pool; give --size in order to create one",
                       path.string());
@@ -85,17 +95,15 @@ Result<void> create_further_member(const MemberAddresses& first_member, uint32_t
 
 }  // namespace
 
-std::filesystem::path get_replica_path(const std::filesystem::path& path, uint32_t file_index) {
-  return file_index == 0 ? path.string() : fmt::format("{}.{}", path.string(), file_index);
-}
-
 Result<uint32_t> choose_partition_count(const RingOptions& ring, const std::filesystem::path& path,
                                         const TokenKey& key) {
   const auto machine_count = static_cast<uint32_t>(ring.machines.size());
   TRY(check_machine_count(machine_count));
   const uint32_t default_count = std::min(2 * machine_count, kMaxMemberCount);
-  if (const std::optional<Superblock> superblock = find_stored_superblock(path))
-    return superblock->is_partitioned() ? superblock->partitions.count : default_count;
+  for (const auto& [file_index, superblock] : read_stored_superblocks(path)) {
+    if (superblock)
+      return superblock->is_partitioned() ? superblock->partitions.count : default_count;
+  }
   const PoolUrl first_members{TRY(expand_ring(ring.machines, machine_count))};
   for (const MemberReport& member :
        fetch_member_reports(first_members, key, {.is_from_server = true})) {
@@ -106,25 +114,8 @@ Result<uint32_t> choose_partition_count(const RingOptions& ring, const std::file
   return default_count;
 }
 
-// Until a replica moves, every machine has the files 0 and 1, whatever the partition count.
-std::optional<Superblock> find_stored_superblock(const std::filesystem::path& path) {
-  for (const uint32_t file_index : {0, 1}) {
-    const auto superblock =
-        MappedPool::open_path(get_replica_path(path, file_index)).and_then([](const auto& pool) {
-          return fetch_unchecked_superblock(*pool);
-        });
-    if (superblock && has_valid_checksum(*superblock)) return *superblock;
-  }
-  return std::nullopt;
-}
-
 Result<MachineTable> plan_initial_table(const RingOptions& ring) {
-  const size_t count = ring.machines.size();
-  TRY(check_machine_count(count));
-  if (ring.partition_count < count) {
-    return make_error(EINVAL, "--partitions is {}, but each of the {} machines needs one",
-                      ring.partition_count, count);
-  }
+  TRY(check_machine_count(ring.machines.size()));
   TRY(expand_ring(ring.machines, ring.partition_count));  // Checks the ports.
   return make_initial_table(ring.machines, ring.partition_count);
 }
@@ -143,15 +134,6 @@ std::string choose_listen_address(const std::string& address,
   return (is_ipv6 ? "[::]" : "0.0.0.0") + address.substr(remove_port(address).size());
 }
 
-// Starts after the backup's machine, so that the partitions have different arbiters.
-std::vector<std::string> list_arbiter_machines(const MachineTable& table,
-                                               const PartitionAssignment& assignment) {
-  std::vector<std::string> machines = table.list_machines();
-  std::ranges::rotate(machines, std::ranges::find(machines, assignment.replicas[1].machine));
-  for (const ReplicaSite& site : assignment.list_sites()) std::erase(machines, site.machine);
-  return machines.empty() ? table.list_machines() : machines;
-}
-
 ReplicaServiceOptions plan_ring_replica(const RingOptions& ring, const MachineTable& table,
                                         uint32_t partition_index, const ReplicaSite& site,
                                         const ReplicaServiceOptions& common_options,
@@ -164,13 +146,13 @@ ReplicaServiceOptions plan_ring_replica(const RingOptions& ring, const MachineTa
   options.path = get_replica_path(common_options.path, site.file_index);
   options.member_index = partition_index;
   options.pool_url = {members};
-  options.table_version = table.get_version();
-  options.is_leaving = std::ranges::count(assignment.replicas, site) == 0;
-  options.prefers_primary_role = site == assignment.replicas[0];
-  const bool has_second_peer =
-      options.is_leaving ? assignment.target_index == 0 : options.prefers_primary_role;
+  ReplicaAssignment replica = plan_replica_assignment(table, partition_index, site);
+  options.peer_address = std::move(replica.peer_address);
+  options.prefers_primary_role = replica.prefers_primary_role;
+  options.table_version = replica.table_version;
+  options.is_leaving = replica.is_leaving;
+  options.further_addresses = std::move(replica.further_addresses);
   options.own_address = site.get_address();
-  options.peer_address = assignment.replicas[has_second_peer ? 1 : 0].get_address();
   options.server.listen_address = choose_listen_address(options.own_address, machines);
   options.arbiter_addresses = list_arbiter_machines(table, assignment);
   // All replicas of a machine catch up at once, and their queues add up on its link.

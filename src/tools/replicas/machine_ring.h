@@ -16,16 +16,11 @@ struct RingOptions {
   std::function<Result<void>(const std::filesystem::path&)> make_first_member;
 };
 
-std::filesystem::path get_replica_path(const std::filesystem::path& path, uint32_t file_index);
-
 // For a `ring` without a `partition_count`. Returns that of the pool which a file of this machine
 // at `path` or another machine has, and otherwise the default for a new pool. A pool without
 // partitions is served as the only member of a default ring.
 Result<uint32_t> choose_partition_count(const RingOptions& ring, const std::filesystem::path& path,
                                         const TokenKey& key);
-
-// Returns the superblock of the file 0 or 1 of this machine, if one is intact.
-std::optional<Superblock> find_stored_superblock(const std::filesystem::path& path);
 
 // Returns the table that `ring` describes.
 Result<MachineTable> plan_initial_table(const RingOptions& ring);
@@ -34,11 +29,6 @@ bool is_local_address(const std::string& address);
 // Returns the address on which this machine listens for `address`, in a ring of `machines`.
 std::string choose_listen_address(const std::string& address,
                                   std::span<const std::string> machines);
-
-// Returns the machines without a site of `assignment`. If a move has a site on every machine, it
-// returns all, and the primary selects the one that is outside its current pair.
-std::vector<std::string> list_arbiter_machines(const MachineTable& table,
-                                               const PartitionAssignment& assignment);
 
 // Returns the settings of the replica at `site`, with the others of `common_options`. If `table`
 // does not assign the partition to `site`, the replica is leaving.

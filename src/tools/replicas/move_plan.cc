@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "tools/replicas/site_plan.h"
+
 namespace poolfs {
 namespace {
 
@@ -21,7 +23,52 @@ std::map<std::string, MachineLoad> count_loads(const MachineTable& table) {
   return loads;
 }
 
+constexpr size_t kSourceIndex = 2;  // In PartitionAssignment::list_sites().
+
+bool is_listed_replica(const MemberReport& member, const ReplicaStatus* status) {
+  const auto is_at = [&](size_t index) {
+    return member.replicas[index].status && &*member.replicas[index].status == status;
+  };
+  return is_at(0) || is_at(1);
+}
+
+// True if the site does not answer the command, or does not answer the primary.
+bool is_site_lost(const MemberReport& member, size_t index) {
+  const ReplicaReport& replica = member.replicas[index];
+  const ReplicaStatus* primary = member.find_primary();
+  return !replica.status || (primary != nullptr && !is_current_replica(member, replica) &&
+                             std::ranges::count(primary->peer_addresses, replica.address) == 0);
+}
+
+// A machine runs one replica of a partition. If a listed machine still runs one that it had before
+// an earlier move, that one takes the place of the listed file.
+std::optional<ReplicaSite> find_earlier_site(const MemberReport& member, const ReplicaSite& site) {
+  for (const auto& [address, status] : std::span(member.replicas).subspan(kSourceIndex + 1)) {
+    const ReplicaSite earlier_site{site.machine, status ? status->file_index : kNoFileIndex};
+    if (status && status->identity.is_known() && earlier_site.get_address() == address)
+      return earlier_site;
+  }
+  return std::nullopt;
+}
+
+// True if the copy is complete, and the primary has no valid ticket.
+bool lacks_arbiter(const MemberReport& member) {
+  const ReplicaStatus* primary = member.find_primary();
+  const auto has_complete_copy = [&](const ReplicaReport& replica) {
+    return replica.status && replica.status->role == ReplicaRole::kJoining &&
+           replica.status->synchronized_bytes == primary->get_required_size();
+  };
+  return primary != nullptr && primary->has_valid_ticket == 0 &&
+         (member.find_backup() != nullptr ||
+          std::ranges::any_of(member.replicas, has_complete_copy));
+}
+
 }  // namespace
+
+bool is_current_replica(const MemberReport& member, const ReplicaReport& replica) {
+  return replica.status &&
+         (&*replica.status == member.find_primary() || &*replica.status == member.find_backup());
+}
 
 bool MachineChange::is_removed(const std::string& machine) const {
   return std::ranges::count(removed_machines, machine) != 0;
@@ -83,10 +130,42 @@ void begin_move(MachineTable& table, const ReplicaMove& move) {
 
 void finish_move(PartitionAssignment& assignment) { ++assignment.version; }
 
-void restore_move_source(PartitionAssignment& assignment, uint32_t lost_index) {
-  assignment.version += 2;
-  assignment.target_index = lost_index;
-  std::swap(assignment.replicas[lost_index], assignment.source.value());
+MoveStep decide_move_step(const MachineTable& table, uint32_t partition_index,
+                          const MemberReport& member, const MachineChange& change) {
+  PartitionAssignment assignment = table.partitions[partition_index];
+  const ReplicaStatus* primary = member.find_primary();
+  const bool has_listed_primary = is_listed_replica(member, primary);
+  const bool has_listed_pair =
+      has_listed_primary && is_listed_replica(member, member.find_backup());
+  if (has_listed_pair && member.is_redundant()) {
+    finish_move(assignment);
+    return {MoveAction::kFinish, assignment};
+  }
+  ReplicaSite& source = assignment.source.value();
+  for (const uint32_t index : {0U, 1U}) {
+    ReplicaSite& site = assignment.replicas[index];
+    const std::optional<ReplicaSite> earlier_site = find_earlier_site(member, site);
+    const bool is_given_up = change.is_removed(site.machine) && is_site_lost(member, index);
+    if (earlier_site && !member.replicas[index].status) {
+      site = *earlier_site;
+      assignment.version += 2;
+    } else if (is_given_up &&
+               (!change.is_removed(source.machine) || !is_site_lost(member, kSourceIndex))) {
+      std::swap(site, source);
+      assignment.target_index = index;
+      assignment.version += 2;
+    } else if (is_given_up && has_listed_primary && primary->record.state == FileState::kSole) {
+      finish_move(assignment);  // A further move replaces `site`.
+    } else {
+      continue;
+    }
+    return {MoveAction::kReassign, assignment};
+  }
+  const bool awaits_arbiter =
+      lacks_arbiter(member) &&
+      std::ranges::all_of(list_arbiter_machines(table, assignment),
+                          std::bind_front(&MachineChange::is_removed, &change));
+  return {awaits_arbiter ? MoveAction::kAwaitArbiter : MoveAction::kWait, assignment};
 }
 
 }  // namespace poolfs

@@ -1,9 +1,17 @@
-// Which replica moves next when machines are added or removed.
+// Which replica moves next when machines are added or removed, and when a move ends. These
+// functions use no socket, file or clock, and tests/replication_simulation calls them too.
+//
+// Invariant: a site leaves the table only after the other sites have reported every confirmed
+// change. Silence proves nothing.
 #pragma once
 
 #include "pool/machine_table.h"
+#include "tools/replicas/replication_report.h"
 
 namespace poolfs {
+
+// True for the primary of `member`, and for its backup.
+bool is_current_replica(const MemberReport& member, const ReplicaReport& replica);
 
 // Machines are named as in the table.
 struct MachineChange {
@@ -30,7 +38,21 @@ std::optional<ReplicaMove> plan_next_move(const MachineTable& table, const Machi
 // The partition must not be moving.
 void begin_move(MachineTable& table, const ReplicaMove& move);
 void finish_move(PartitionAssignment& assignment);
-// For a move whose replica `lost_index` is on a lost machine. The source takes that one's place.
-void restore_move_source(PartitionAssignment& assignment, uint32_t lost_index);
+
+enum class MoveAction {
+  kWait,
+  kAwaitArbiter,  // Every possible arbiter is being removed, and only further moves bring another.
+  kReassign,      // The move goes on with other sites, or a further move follows.
+  kFinish,
+};
+
+struct MoveStep {
+  MoveAction action = MoveAction::kWait;
+  PartitionAssignment assignment;  // After the step.
+};
+
+// For a moving partition. `member` begins with one report for each of its sites, in their order.
+MoveStep decide_move_step(const MachineTable& table, uint32_t partition_index,
+                          const MemberReport& member, const MachineChange& change);
 
 }  // namespace poolfs

@@ -156,14 +156,15 @@ Result<uint64_t> grow_pool(const std::string& location, const TokenKey& key, uin
                       location);
   }
   const PoolUrl url = TRY(parse_pool_url(location));
-  const ChangeLock lock(TRY(load_machine_table(url, key)).list_machines(), key,
-                        [&] { observer.show_progress(kChangeLockProgress); });
+  ChangeLock lock(TRY(load_machine_table(url, key)).list_machines(), key,
+                  [&] { observer.show_progress(kChangeLockProgress); });
   const MachineTable table = TRY(load_machine_table(url, key));
   const std::vector<MemberReport> members =
       TRY(fetch_serving_members(table, key, kGrowthLevel, "a growth"));
   const std::shared_ptr<Pool> pool = TRY(open_remote_pool(location, key, {}));
   const uint64_t file_size = TRY(plan_file_size(TRY(fetch_layout(*pool)), members, pool_size));
   TRY(check_free_space(table, members, key, file_size));
+  TRY(lock.confirm_leases(table.list_machines()));
   do {
     for (size_t index = 0; index < table.partitions.size(); ++index) {
       if (TRY(grow_partition(table, index, key, file_size, observer))) {

@@ -11,6 +11,7 @@
 #include "pool/remote/replicas/machine_client.h"
 #include "tools/replicas/exclusion_check.h"
 #include "tools/replicas/replica_storage.h"
+#include "tools/replicas/site_plan.h"
 
 namespace poolfs {
 namespace {
@@ -78,14 +79,14 @@ void ReplicaService::update_options(ReplicaServiceOptions options) {
 // The arbiters come first, so that no status has the new table version with an earlier arbiter.
 void ReplicaService::apply_assignment() {
   server_->get_replica()->set_arbiters(options_.arbiter_addresses);
-  server_->get_replica()->set_assignment({options_.peer_address, options_.prefers_primary_role,
-                                          options_.table_version, options_.is_leaving});
+  server_->get_replica()->set_assignment(options_.get_assignment());
 }
 
 bool ReplicaService::try_stop_server(uint64_t state_id) {
   const std::scoped_lock lock(maintenance_mutex_, mutex_);
   if (!server_ || server_->get_replica()->get_status().state_id != state_id) return false;
   server_.reset();
+  listener_.reset();
   is_stopped_ = true;
   return true;
 }
@@ -95,6 +96,7 @@ Result<void> ReplicaService::restart_server() {
   if (server_)
     std::ranges::copy(server_->list_failed_regions(), std::back_inserter(failed_regions_));
   server_.reset();
+  if (!listener_) listener_ = TRY(open_server_port(options_.server));
   std::error_code error;
   had_file_ = exists(options_.path, error);
   const auto stored = TRY(open_replica_file(options_.path));
@@ -122,10 +124,16 @@ Result<void> ReplicaService::restart_server() {
   configuration.options.min_busy_batches_per_tick = divide_up(
       options_.busy_batch_rate, std::chrono::seconds(options_.server.primary_count) / kTickPeriod);
   ServerOptions server_options = options_.server;
+  server_options.listener = listener_;
   if (stored.pool) server_options.paged_regions = TRY(list_paged_regions(*stored.pool));
   server_ = TRY(MemoryServer::start_replica(stored.pool, server_options, key_, configuration));
   apply_assignment();
   return {};
+}
+
+std::optional<ReplicaStatus> ReplicaService::get_status() {
+  const std::scoped_lock lock(mutex_);
+  return server_ ? std::optional(server_->get_replica()->get_status()) : std::nullopt;
 }
 
 void ReplicaService::visit_server(const std::function<void(MemoryServer&)>& visit) {
@@ -157,10 +165,7 @@ Result<void> ReplicaService::maintain_replica() {
   if (server_->has_pool() || had_file_ != exists(options_.path, error)) return restart_server();
 
   for (const Peer& peer : peers) {
-    // Rule 23: a later table may not have this replica.
-    if (options_.is_leaving || peer.status->table_version > options_.table_version) continue;
-    const ReplicaRole role = peer.status->role;
-    if ((role == ReplicaRole::kPrimary || role == ReplicaRole::kBackup) &&
+    if (can_create_file_from(*peer.status, options_.get_assignment()) &&
         check_peer(status, *peer.status)) {
       return prepare_file(peer);
     }
@@ -223,9 +228,9 @@ Result<void> ReplicaService::check_configured_peer(const ReplicaStatus& status,
   }
   if (result) return {};
   // A recorded table will replace the placement that a replica without a file has from --machines.
-  // If that has happened, the replica is leaving, and RingMachine is about to stop it.
-  if (status.record.state == FileState::kAbsent &&
-      (options_.is_leaving || has_recorded_table(options_.pool_url, key_))) {
+  // A leaving replica only waits until RingMachine stops it.
+  if (options_.is_leaving ||
+      (status.record.state == FileState::kAbsent && has_recorded_table(options_.pool_url, key_))) {
     std::this_thread::sleep_for(kCreationRetryDelay);
     return {};
   }

@@ -19,6 +19,7 @@ struct ReplicaServiceOptions {
   uint8_t file_index = kNoFileIndex;
   bool prefers_primary_role = false;
   // As in ReplicaAssignment.
+  std::vector<std::string> further_addresses{};
   uint64_t table_version = 0;
   bool is_leaving = false;
   std::chrono::milliseconds failover_timeout{400};
@@ -29,12 +30,18 @@ struct ReplicaServiceOptions {
   std::function<Result<void>()> create_member{};
   // Called before the file is created as a copy of a peer's, which has this superblock.
   std::function<Result<void>(const Superblock&)> check_superblock{};
+
+  ReplicaAssignment get_assignment() const {
+    return {peer_address, prefers_primary_role, table_version, is_leaving, further_addresses};
+  }
 };
 
 class ReplicaService {
  public:
   ReplicaService(ReplicaServiceOptions options, const TokenKey& key)
-      : key_(key), options_(std::move(options)) {}
+      : key_(key),
+        options_(std::move(options)),
+        listener_(std::exchange(options_.server.listener, nullptr)) {}
 
   // All public functions are thread-safe.
   ReplicaServiceOptions get_options();
@@ -43,12 +50,15 @@ class ReplicaService {
   const TokenKey& get_key() const { return key_; }
   // The path and the own address must stay the same.
   void update_options(ReplicaServiceOptions options);
-  // Stops the server for good, unless its role has changed since it had `state_id`.
+  // Stops the server and releases its port for good, unless its role has changed since it had
+  // `state_id`.
   bool try_stop_server(uint64_t state_id);
   // Opens the file again, and returns once the server listens.
   Result<void> restart_server();
   // Call this periodically. It fails for a wrong configuration, or if it cannot create the file.
   Result<void> maintain_replica();
+  // Returns nothing while there is no server.
+  std::optional<ReplicaStatus> get_status();
   // Does nothing while there is no server.
   void visit_server(const std::function<void(MemoryServer&)>& visit);
 
@@ -70,6 +80,7 @@ class ReplicaService {
   std::mutex mutex_;  // Guards changes of `server_`.
   ReplicaServiceOptions options_;
   bool is_stopped_ = false;
+  std::shared_ptr<Listener> listener_;  // Stays open while the server restarts.
   std::unique_ptr<MemoryServer> server_;
   std::vector<Region> failed_regions_;  // Of the earlier servers of the current file.
   bool had_file_ = false;               // At the latest restart_server().

@@ -4,32 +4,14 @@
 
 #include "common/thread/interruptible_sleep.h"
 #include "pool/remote/remote_pool.h"
-#include "pool/remote/replicas/machine_client.h"
-#include "tools/replicas/replication_report.h"
+#include "tools/replicas/stored_files.h"
+#include "tools/replicas/table_exchange.h"
 
 namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kApplyPeriod{50};
-constexpr std::chrono::milliseconds kTablePollPeriod{500};
-// A host that cannot reach the replica that stays learns the new address from the leaving one.
-constexpr std::chrono::milliseconds kRemovalDelay{500};
-
-// Also removes the files that a server keeps beside the replica's.
-void remove_replica_files(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::filesystem::path real_path = weakly_canonical(path, error);
-  for (const char* suffix : {".sums", ".start", ".start2", ".log"})
-    remove(real_path.parent_path() / ("." + real_path.filename().string() + suffix), error);
-  remove(real_path, error);
-  if (error) spdlog::warn("{}: cannot be removed: {}", path.string(), error.message());
-}
-
-std::optional<ReplicaStatus> get_replica_status(ReplicaService& service) {
-  std::optional<ReplicaStatus> status;
-  service.visit_server([&](MemoryServer& server) { status = server.get_replica()->get_status(); });
-  return status;
-}
+constexpr std::chrono::seconds kPortRetryDelay{1};
 
 }  // namespace
 
@@ -41,47 +23,86 @@ RingMachine::RingMachine(const RingOptions& ring, const ReplicaServiceOptions& c
       record_(record),
       group_(group),
       table_(record.get_table()),
-      own_machine_(record.get_own_machine()) {}
+      own_machine_(record.get_own_machine()),
+      own_port_options_(common_options.server) {
+  own_port_options_.thread_count = 1;
+  scan_files();
+}
 
 ReplicaServiceOptions RingMachine::plan_replica(uint32_t partition_index,
-                                                const ReplicaSite& site) const {
-  return plan_ring_replica(ring_, table_, partition_index, site, common_options_, key_);
+                                                uint32_t file_index) const {
+  return plan_ring_replica(ring_, table_, partition_index, {own_machine_, file_index},
+                           common_options_, key_);
 }
 
 bool RingMachine::has_file_index(uint32_t file_index) const {
-  return std::ranges::any_of(replicas_, [&](const RunningReplica& replica) {
-    return replica.site.file_index == file_index;
-  });
+  return std::ranges::count(replicas_, file_index, &RunningReplica::file_index) != 0;
 }
 
-std::vector<ReplicaServiceOptions> RingMachine::plan_first_replicas() const {
-  std::vector<ReplicaServiceOptions> replicas;
-  for (uint32_t index = 0; index < table_.partitions.size(); ++index) {
-    for (const ReplicaSite& site : table_.partitions[index].list_sites()) {
-      if (site.machine != own_machine_) continue;
-      const ReplicaServiceOptions options = plan_replica(index, site);
-      if (std::error_code error; !options.is_leaving || exists(options.path, error))
-        replicas.push_back(options);
+// An accepted file is a pool of its own, and would serve beside a listed replica without a file.
+void RingMachine::scan_files() {
+  files_.clear();
+  for (const auto& [file_index, superblock] : read_stored_superblocks(common_options_.path)) {
+    std::optional<uint32_t>& partition_index = files_[file_index];
+    if (superblock && superblock->geometry.hash_seed == table_.pool_id &&
+        superblock->is_replicated()) {
+      partition_index = superblock->label.member_index;
     }
+  }
+}
+
+std::vector<ReplicaServiceOptions> RingMachine::plan_missing_replicas() const {
+  std::vector<ReplicaServiceOptions> replicas;
+  std::set<uint32_t> file_indexes;
+  for (uint32_t index = 0; index < table_.partitions.size(); ++index) {
+    if (std::ranges::count(replicas_, index, &RunningReplica::partition_index) != 0) continue;
+    const std::optional<ReplicaSite> site = select_local_site(table_, index, own_machine_, files_);
+    if (site && !has_file_index(site->file_index) && file_indexes.insert(site->file_index).second)
+      replicas.push_back(plan_replica(index, site->file_index));
   }
   return replicas;
 }
 
-std::shared_ptr<ReplicaService> RingMachine::add_replica(const ReplicaServiceOptions& options) {
-  if (options.file_index == 0) own_port_server_.reset();
-  auto service = std::make_shared<ReplicaService>(options, key_);
-  replicas_.push_back({options.member_index.value(), {own_machine_, options.file_index}, service});
+Result<void> RingMachine::add_replica(ReplicaServiceOptions options) {
+  if (options.file_index == 0) {
+    own_port_server_.reset();
+    options.server.listener = own_port_options_.listener;
+  } else {
+    options.server.listener = TRY(open_server_port(options.server));
+  }
+  const auto service = std::make_shared<ReplicaService>(options, key_);
+  replicas_.push_back({options.member_index.value(), options.file_index, service});
   group_.add_service(service);
-  return service;
+  return {};
 }
 
 Result<void> RingMachine::start_servers(std::span<const ReplicaServiceOptions> replicas) {
-  if (replicas.empty()) TRY(check_pool_options());
+  const bool is_listed = std::ranges::count(table_.list_machines(), own_machine_) != 0;
+  if (!is_listed) TRY(check_pool_options());
+  TRY(open_own_port());
+  for (const ReplicaServiceOptions& options : replicas) {
+    // The port of a moved replica must not keep the other replicas from starting.
+    const Result<void> result = add_replica(options);
+    if (options.file_index < table_.first_moved_file_index && !options.is_leaving) TRY(result);
+  }
   if (table_.is_recorded()) store_table();
-  for (const ReplicaServiceOptions& options : replicas) TRY(add_replica(options)->restart_server());
-  if (replicas.empty()) spdlog::info("has no replica, and waits for `poolfs machine add`");
-  if (table_.is_recorded()) report_unused_files();
-  return ensure_own_port_open();
+  TRY(ensure_own_port_served());
+  for (const RunningReplica& replica : replicas_) TRY(replica.service->restart_server());
+  if (!is_listed) spdlog::info("has no replica, and waits for `poolfs machine add`");
+  if (table_.is_recorded()) report_unserved_files();
+  return {};
+}
+
+void RingMachine::start_missing_replicas() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now < port_retry_time_) return;
+  for (const ReplicaServiceOptions& options : plan_missing_replicas()) {
+    const Result<void> result = add_replica(options);
+    if (result) continue;
+    port_retry_time_ = now + kPortRetryDelay;
+    if (reported_file_indexes_.insert(options.file_index).second)
+      spdlog::error("{}: {}; retrying", options.path.string(), describe_error(result.error()));
+  }
 }
 
 // A machine that would refuse its first replica must exit before a command can add it.
@@ -101,23 +122,38 @@ Result<void> RingMachine::check_pool_options() const {
   return {};
 }
 
-void RingMachine::report_unused_files() const {
-  for (uint32_t index = 0; index < table_.first_moved_file_index + table_.partitions.size();
-       ++index) {
-    const std::filesystem::path path = get_replica_path(common_options_.path, index);
-    if (std::error_code error; !has_file_index(index) && exists(path, error))
-      spdlog::warn("{}: is outdated, since its replica has moved; remove it", path.string());
+void RingMachine::report_unserved_files() const {
+  for (const auto& [file_index, partition_index] : files_) {
+    const std::string path = get_replica_path(common_options_.path, file_index);
+    if (has_file_index(file_index)) continue;
+    if (own_machine_.empty()) {
+      spdlog::warn(
+          "{}: is not served until a name of the machine table resolves to this machine, or "
+          "--this-machine gives its name",
+          path);
+    } else {
+      spdlog::warn("{}: is not served", path);
+    }
   }
 }
 
-Result<void> RingMachine::ensure_own_port_open() {
-  if (own_port_server_ || has_file_index(0)) return {};
-  ServerOptions options = common_options_.server;
-  options.thread_count = 1;
-  options.listen_address = own_machine_.empty()
-                               ? get_unnamed_address()
-                               : choose_listen_address(own_machine_, table_.list_machines());
-  own_port_server_ = TRY(MemoryServer::start(nullptr, options));
+// The name of this machine determines the address family.
+Result<void> RingMachine::open_own_port() {
+  const std::string address = own_machine_.empty()
+                                  ? get_unnamed_address()
+                                  : choose_listen_address(own_machine_, table_.list_machines());
+  std::shared_ptr<Listener>& listener = own_port_options_.listener;
+  if (std::exchange(own_port_options_.listen_address, address) == address && listener) return {};
+  own_port_server_.reset();
+  listener.reset();
+  listener = TRY(open_server_port(own_port_options_));
+  record_.set_listen_address(listener->get_address());
+  return {};
+}
+
+Result<void> RingMachine::ensure_own_port_served() {
+  if (!own_port_server_ && !has_file_index(0))
+    own_port_server_ = TRY(MemoryServer::start(nullptr, own_port_options_));
   return {};
 }
 
@@ -127,92 +163,78 @@ void RingMachine::store_table() const {
     spdlog::error("{}", describe_error(result.error()));
 }
 
-void RingMachine::apply_table() {
-  store_table();
-  own_machine_ = record_.get_own_machine();
+Result<void> RingMachine::apply_table(MachineTable table, std::string own_machine) {
+  table_ = std::move(table);
+  if (table_.is_recorded()) store_table();
+  const bool had_name = !std::exchange(own_machine_, std::move(own_machine)).empty();
+  if (!had_name) TRY(open_own_port());
+  scan_files();
   for (const RunningReplica& replica : replicas_) {
     if (replica.partition_index < table_.partitions.size())
-      replica.service->update_options(plan_replica(replica.partition_index, replica.site));
+      replica.service->update_options(plan_replica(replica.partition_index, replica.file_index));
   }
+  return {};
 }
 
-bool RingMachine::is_leaving(const RunningReplica& replica) const {
-  return replica.partition_index >= table_.partitions.size() ||
-         std::ranges::count(table_.partitions[replica.partition_index].replicas, replica.site) == 0;
-}
-
-// Rule 24. An unchanged state ID proves that the two copies are other replicas.
 bool RingMachine::try_remove_replica(RunningReplica& replica) {
-  const auto status = is_leaving(replica) ? get_replica_status(*replica.service) : std::nullopt;
+  const bool has_partition = replica.partition_index < table_.partitions.size();
+  const bool is_leaving =
+      !has_partition || std::ranges::count(table_.partitions[replica.partition_index].replicas,
+                                           ReplicaSite{own_machine_, replica.file_index}) == 0;
+  const auto status = is_leaving ? replica.service->get_status() : std::nullopt;
   // A server that has reached no machine at its start has guessed the placement from --machines.
   if (status && status->record.state == FileState::kAbsent) {
     if (!replica.service->try_stop_server(status->state_id)) return false;
     group_.remove_service(replica.service);
     return true;
   }
-  if (replica.partition_index >= table_.partitions.size()) return false;
-  const PartitionAssignment& assignment = table_.partitions[replica.partition_index];
-  const auto now = std::chrono::steady_clock::now();
-  if (!status || !status->is_idle()) {
+  if (!has_partition || !status || !status->is_idle()) {
     replica.removal_time.reset();
     return false;
   }
+  const auto now = std::chrono::steady_clock::now();
   if (!replica.removal_time) replica.removal_time = now + kRemovalDelay;
   if (now < *replica.removal_time) return false;
   const MemberReport member =
-      fetch_member_report(assignment.list_addresses(), key_, {.is_from_server = true});
-  if (member.get_copy_count() != 2 ||
-      !check_same_member(member.find_primary()->identity, *status) ||
-      !replica.service->try_stop_server(status->state_id)) {
+      fetch_partition_report(table_, replica.partition_index, key_, {.is_from_server = true});
+  if (!can_remove_replica(*status, member) || !replica.service->try_stop_server(status->state_id))
     return false;
-  }
   group_.remove_service(replica.service);
-  const auto path = get_replica_path(common_options_.path, replica.site.file_index);
-  remove_replica_files(path);
-  spdlog::info("{}: is removed, since its replica has moved", path.string());
+  const auto path = get_replica_path(common_options_.path, replica.file_index);
+  if (const Result<void> result = remove_replica_files(path)) {
+    spdlog::info("{}: is outdated, and is removed, since its replica has moved", path.string());
+  } else {
+    spdlog::warn("{}", result.error().message);
+  }
   return true;
 }
 
 Result<void> RingMachine::follow_table(const std::stop_token& stop_token) {
-  const std::jthread poller(std::bind_front(&RingMachine::poll_other_machines, this));
+  const std::jthread poller(
+      std::bind_front(poll_machine_tables, std::ref(record_), std::cref(ring_), key_));
+  const std::jthread sender(
+      std::bind_front(inform_empty_partners, std::ref(record_), std::ref(group_), key_));
   while (sleep_unless_stopped(kApplyPeriod, stop_token)) {
     MachineTable table = record_.get_table();
-    if (!table.is_recorded()) {
-      for (const RunningReplica& replica : replicas_)
+    if (table != table_) record_.resolve_own_machine();
+    if (std::string name = record_.get_own_machine(); table != table_ || name != own_machine_)
+      TRY(apply_table(std::move(table), std::move(name)));
+    for (auto replica = replicas_.begin(); replica != replicas_.end();) {
+      if (!table_.is_recorded()) {
         record_.set_pool_id(
-            get_replica_status(*replica.service).value_or(ReplicaStatus()).identity.pool_id);
-      continue;
-    }
-    if (std::exchange(table_, table) != table) apply_table();
-    for (auto replica = replicas_.begin(); replica != replicas_.end();)
-      replica = try_remove_replica(*replica) ? replicas_.erase(replica) : replica + 1;
-    for (uint32_t index = 0; index < table_.partitions.size(); ++index) {
-      const auto& sites = table_.partitions[index].replicas;
-      const auto site = std::ranges::find(sites, own_machine_, &ReplicaSite::machine);
-      // A machine never has two replicas of a partition, not even an outdated one.
-      if (site != sites.end() && !has_file_index(site->file_index) &&
-          std::ranges::count(replicas_, index, &RunningReplica::partition_index) == 0) {
-        add_replica(plan_replica(index, *site));
+            replica->service->get_status().value_or(ReplicaStatus()).identity.pool_id);
+      } else if (try_remove_replica(*replica)) {
+        files_.erase(replica->file_index);
+        replica = replicas_.erase(replica);
+        TRY(ensure_own_port_served());
+        continue;
       }
+      ++replica;
     }
-    TRY(ensure_own_port_open());
+    start_missing_replicas();
+    TRY(ensure_own_port_served());
   }
   return {};
-}
-
-// It sends no table, since a listed machine may have been removed, and wait for another pool.
-void RingMachine::poll_other_machines(const std::stop_token& stop_token) {
-  pthread_setname_np(pthread_self(), "table-poller");
-  for (uint64_t index = generate_random_id(); sleep_unless_stopped(kTablePollPeriod, stop_token);
-       ++index) {
-    const MachineTable table = record_.get_table();
-    std::vector<std::string> machines = table.list_machines();
-    // The table of a waiting machine may be that of another pool.
-    if (!table.is_recorded()) std::ranges::copy(ring_.machines, std::back_inserter(machines));
-    const auto reply =
-        exchange_machine_table(machines[index % machines.size()], key_, {}, stop_token);
-    if (reply) std::ignore = record_.merge_table(reply->table);
-  }
 }
 
 }  // namespace poolfs
