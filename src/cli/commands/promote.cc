@@ -2,8 +2,8 @@
 
 #include "cli/command.h"
 #include "common/net/socket_address.h"
-#include "pool/remote/replicas/machine_client.h"
 #include "tools/replicas/replication_report.h"
+#include "tools/replicas/table_repair.h"
 
 namespace poolfs {
 namespace {
@@ -16,21 +16,6 @@ struct PromoteArguments {
   bool is_forced = false;
 };
 
-// The server of a machine without a name runs, but serves none of its files.
-Result<void> check_machine_names(const PoolUrl& url, size_t member_index, const TokenKey& key) {
-  const MachineTable table = fetch_machine_table(url.machines, key).value_or(MachineTable());
-  if (member_index >= table.partitions.size()) return {};
-  for (const ReplicaSite& site : table.partitions[member_index].list_sites()) {
-    const Result<MachineMessage> reply = exchange_machine_table(site.machine, key, {});
-    if (!reply || reply->pool_id != table.pool_id || reply->machine == site.machine) continue;
-    return make_error(EBUSY,
-                      "{0} is running, but its server does not know that name, and its file may be "
-                      "later; start it with --this-machine {0}, or stop it",
-                      site.machine);
-  }
-  return {};
-}
-
 Result<int> run_promote(const PromoteArguments& arguments) {
   const std::string& location = arguments.pool.location;
   if (!location.starts_with(kTcpScheme)) {
@@ -38,6 +23,10 @@ Result<int> run_promote(const PromoteArguments& arguments) {
   }
   const TokenKey key = TRY(load_token_key(arguments.pool.options.token_file));
   const PoolUrl url = TRY(parse_pool_url(location));
+  if (arguments.is_forced) {
+    for (const auto& [machine, new_name] : TRY(rename_moved_machines(url, key)))
+      fmt::print("{} has the files of {}, and takes its place\n", new_name, machine);
+  }
   const std::vector<MemberReport> members =
       fetch_member_reports(url, key, {.timeout = kStatusTimeout});
   int exit_status = kExitSuccess;

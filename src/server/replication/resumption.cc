@@ -27,6 +27,9 @@ bool Replica::try_resume(const std::string& address, const ReplicaStatusFields& 
 void Replica::resume_with(const std::string& address, const ReplicaStatusFields& peer) {
   const bool is_restarted = role_ == ReplicaRole::kUnassigned;
   const bool was_sole = record_.state == FileState::kSole;
+  // An accepted file gets a new partner, which must not wait for the earlier one after a restart.
+  if (record_.state == FileState::kUnreplicated && peer.record.state == FileState::kAbsent)
+    record_.partner_id = 0;
   become_sole(fmt::format("{} has no role, and no later history", address));
   if (!is_sole() || !peer.can_accept_log()) return;
   consider_join(
