@@ -101,16 +101,14 @@ ReplicaDriver::ReplicaDriver(const ReplicaConfiguration& configuration, const To
 ReplicaDriver::~ReplicaDriver() {
   close_links();
   if (!page_sums_) return;
-  const Result<void> result = page_sums_->sync_files().and_then(
-      [this] { return has_disk_failed() ? Result<void>() : page_sums_->invalidate_copies(); });
+  Result<void> result = page_sums_->sync_files();
+  if (result && configuration_.disk.log != nullptr && !has_disk_failed())
+    result = page_sums_->invalidate_copies();
   if (!result) spdlog::warn("{}", describe_error(result.error()));
 }
 
 Result<void> ReplicaDriver::mark_file_replicated() {
-  if (page_sums_) {
-    TRY(configuration_.disk.log != nullptr ? page_sums_->confirm_replica_durably()
-                                           : page_sums_->confirm_replica());
-  }
+  if (page_sums_) TRY(page_sums_->confirm_replica());
   return configuration_.mark_file_replicated();
 }
 
@@ -340,7 +338,9 @@ void ReplicaDriver::wake_released_sessions() {
 }
 
 Result<ScrubReply> ReplicaDriver::scrub_region(Region region, ScrubMode mode) {
-  if (const PageLoader* loader = configuration_.disk.loader) loader->load_regions({&region, 1});
+  const PageLoader* const loader = configuration_.disk.loader;
+  for (uint64_t size = 0; loader != nullptr && size < region.size; size += kScrubReadSize)
+    loader->load_regions({{{region.offset + size, std::min(kScrubReadSize, region.size - size)}}});
   const PageIndexes suspect_pages = replica_.find_suspect_pages(region);
   const Lock lock(*this);
   return replica_.scrub_pages(suspect_pages, mode);
@@ -365,10 +365,15 @@ void ReplicaDriver::run_scrubber(const std::stop_token& stop_token) {
       stop_token));
 }
 
+Result<Region> ReplicaDriver::get_scrub_segment(const Frame& request) const {
+  return replica_.get_scrub_segment(
+      TRY(decode_message<ScrubRequest>(request.type, request)).segment_index);
+}
+
 Result<ByteBuffer> ReplicaDriver::handle_request(const Frame& request) {
   if (request.type == FrameType::kScrubRequest) {
-    const auto [segment_index, mode] = TRY(decode_message<ScrubRequest>(request.type, request));
-    const Region segment = TRY(replica_.get_scrub_segment(segment_index));
+    const ScrubMode mode = TRY(decode_message<ScrubRequest>(request.type, request)).mode;
+    const Region segment = TRY(get_scrub_segment(request));
     return make_frame(FrameType::kScrubReply, TRY(scrub_region(segment, mode)));
   }
   if (request.type == FrameType::kBackupQuery) return replica_.answer_backup_query(request);

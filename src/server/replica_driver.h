@@ -15,6 +15,8 @@
 namespace poolfs {
 
 inline constexpr std::chrono::milliseconds kTickPeriod{25};
+// A scrub reads this much at once, since a flush of the log waits behind the drive's queued reads.
+inline constexpr uint64_t kScrubReadSize = uint64_t{512} << 10;
 
 struct ReplicaConfiguration {
   std::string name;  // For the log.
@@ -77,6 +79,8 @@ class ReplicaDriver : private ReplicaEnvironment {
 
   // For control sessions.
   Result<ByteBuffer> handle_request(const Frame& request);
+  // The bytes that handle_request() reads for a kScrubRequest.
+  Result<Region> get_scrub_segment(const Frame& request) const;
   Result<ByteBuffer> receive_log(uint64_t& log_id, std::span<const std::byte>& bytes);
   void handle_closed_log(uint64_t log_id);
   uint64_t get_chunk_size() const { return configuration_.options.chunk_size; }

@@ -8,7 +8,9 @@ import tempfile
 import threading
 import time
 
-from volatile_disk import TIMEOUT_SECONDS, VolatileDisk, wait_until
+# run-isolated sets PYTHONPATH, but a script imports this module before ensure_isolation().
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "../support/python"))
+from harness.volatile_disk import TIMEOUT_SECONDS, VolatileDisk, wait_until  # noqa: E402
 
 LAYOUTS = ("single", "pair", "ring")
 DISK_SIZE = 512 << 20

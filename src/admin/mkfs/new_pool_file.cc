@@ -11,6 +11,7 @@
 #include "common/os/standard_streams.h"
 #include "pool/mapped/backing_store.h"
 #include "pool/mapped/file_lock.h"
+#include "pool/mapped/side_file.h"
 
 namespace poolfs {
 namespace {
@@ -129,7 +130,10 @@ Result<void> NewPoolFile::publish_file() const {
     return {};
   };
   const FileDescriptor replaced = TRY(lock_replaceable_file(path_, should_overwrite_));
-  if (!replaced.is_valid()) return link_file(path_);
+  if (!replaced.is_valid()) {
+    TRY(link_file(path_));
+    return sync_directory_of(path_);
+  }
   if (const Result<void> result = copy_permissions(replaced, file_); !result) {
     return make_error(result.error().code, "{}: cannot keep its owner and mode: {}", path_.native(),
                       describe_error(result.error()));
@@ -137,7 +141,7 @@ Result<void> NewPoolFile::publish_file() const {
   const auto temporary_path =
       path_.parent_path() / fmt::format(".poolfs-{:x}", get_system_environment().generate_random());
   TRY(link_file(temporary_path));
-  if (rename(temporary_path.c_str(), path_.c_str()) == 0) return {};
+  if (rename(temporary_path.c_str(), path_.c_str()) == 0) return sync_directory_of(path_);
   const auto error = make_system_error(path_.native());
   unlink(temporary_path.c_str());
   return error;

@@ -20,6 +20,9 @@ class ChangeLog {
   // Returns once every change that has ended is durable. No LoggedChange may exist in this thread.
   // A failure of this function or the next one is permanent, and stops the server's output.
   virtual Result<void> flush_changes() = 0;
+  // While this is true, as it is at first, each later group gets a commit mark (invariant 4 of
+  // log_format.h). Otherwise the partner's batch history shows a lost group.
+  virtual void set_only_copy(bool is_only_copy) = 0;
   // Writes the first `count` page sums to their file. Only the first change may follow it.
   virtual void save_page_sums(size_t count) = 0;
   // Writes zeros to an unreadable page of the image, which makes its drive remap the sectors.

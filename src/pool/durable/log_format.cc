@@ -39,7 +39,10 @@ Result<DurableFiles> DurableFiles::attach_files(std::unique_ptr<DiskFile> image,
 
 Result<LogHeader> DurableFiles::read_header(uint64_t log_id) const {
   LogBlocks blocks(kLogHeaderCount);
-  TRY(log_->read_bytes(0, std::as_writable_bytes(std::span(blocks))));
+  if (TRY(read_available_blocks(*log_, 0, std::as_writable_bytes(std::span(blocks)))).size() ==
+      kLogHeaderCount) {
+    return make_error(EIO, "neither header of its log can be read");
+  }
   std::optional<LogHeader> latest;
   for (const LogBlock& block : blocks) {
     LogHeader header;
@@ -55,11 +58,15 @@ Result<LogHeader> DurableFiles::read_header(uint64_t log_id) const {
   return make_error(EUCLEAN, "its log has a damaged header, or belongs to another start");
 }
 
-Result<void> DurableFiles::write_header(LogHeader header, uint64_t header_index) const {
+Result<void> DurableFiles::write_header(LogHeader header) const {
   header.checksum = compute_header_checksum(header);
   LogBlocks blocks(1);
   copy_bytes(get_bytes(header), blocks[0].bytes);
-  return log_->write_bytes(header_index * kLogBlockSize, blocks[0].bytes);
+  for (uint64_t index = 0; index < kLogHeaderCount; ++index) {
+    TRY(log_->write_bytes(index * kLogBlockSize, blocks[0].bytes));
+    TRY(log_->sync_file());
+  }
+  return {};
 }
 
 Result<Word> DurableFiles::read_flag() const {
@@ -80,8 +87,8 @@ Result<uint64_t> DurableFiles::read_trailer_position() const {
 
 Result<void> DurableFiles::write_trailer(uint64_t position) const {
   if (trailer_reference_ == Word{}) return {};
-  return image_->write_bytes(trailer_reference_.value,
-                             get_bytes(Word{position / kLogBlockSize, trailer_reference_.tag}));
+  return image_->overwrite_bytes(trailer_reference_.value,
+                                 get_bytes(Word{position / kLogBlockSize, trailer_reference_.tag}));
 }
 
 Result<void> DurableFiles::check_image_size(uint64_t min_size) const {
@@ -94,17 +101,21 @@ Result<void> DurableFiles::check_image_size(uint64_t min_size) const {
 Result<void> DurableFiles::write_content(uint64_t address, std::span<const std::byte> bytes) const {
   if (address >= kSumsAddress)
     return sums_ ? sums_->write_bytes(address - kSumsAddress, bytes) : Result<void>();
-  TRY(check_image_size(address + bytes.size()));
   for (const uint64_t stamp_address : {to_integer(kDirtyFlagOffset), trailer_reference_.value}) {
     const uint64_t stamp_end = stamp_address + sizeof(Word);
     if (stamp_address == 0 || stamp_end <= address || address + bytes.size() <= stamp_address)
       continue;
     if (address < stamp_address)
-      TRY(image_->write_bytes(address, bytes.first(stamp_address - address)));
+      TRY(image_->overwrite_bytes(address, bytes.first(stamp_address - address)));
     bytes = bytes.subspan(std::min(stamp_end - address, bytes.size()));
     address = stamp_end;
   }
-  return image_->write_bytes(address, bytes);
+  return image_->overwrite_bytes(address, bytes);
+}
+
+bool DurableFiles::has_unreadable_content(uint64_t address, uint64_t size) const {
+  std::vector<std::byte> bytes(size);
+  return address < kSumsAddress && !image_->read_bytes(address, bytes);
 }
 
 Result<void> DurableFiles::write_back_content() const {

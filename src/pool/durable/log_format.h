@@ -14,6 +14,9 @@
 //    trailer on. A sequential copy keeps both properties, except for the second in the blocks that
 //    a growth has added after the trailer, for which see PageSumsFile::check_added_blocks(). After
 //    a power loss, the first one holds for the header's tail, which is at most that stamp.
+// 4. A server with the only current copy confirms a group only after a *commit mark*, an empty
+// group
+//    that follows it. So damage to a confirmed group does not look like an interrupted write.
 #pragma once
 
 #include <array>
@@ -24,9 +27,9 @@
 
 namespace poolfs {
 
-// Also the alignment of direct I/O.
-inline constexpr uint64_t kLogBlockSize = 4096;
+inline constexpr uint64_t kLogBlockSize = kDiskBlockSize;
 inline constexpr uint64_t kLogHeaderCount = 2;
+inline constexpr uint64_t kRingOffset = kLogHeaderCount * kLogBlockSize;
 // An entry's address is an offset in the image, or this plus an offset in the page sums.
 inline constexpr uint64_t kSumsAddress = uint64_t{1} << 62;
 
@@ -71,8 +74,8 @@ class DurableFiles {
   DiskFile& get_log() const { return *log_; }
   // Returns the valid header of `log_id` with the latest tail, or fails with EUCLEAN.
   Result<LogHeader> read_header(uint64_t log_id) const;
-  // Does not synchronize the log.
-  Result<void> write_header(LogHeader header, uint64_t header_index) const;
+  // Writes and synchronizes one block after the other, so that either may be torn or lost.
+  Result<void> write_header(LogHeader header) const;
 
   Result<Word> read_flag() const;
   Result<void> write_flag(uint64_t position, uint64_t log_id) const;
@@ -84,6 +87,8 @@ class DurableFiles {
   Result<void> check_image_size(uint64_t min_size) const;
   // Omits the flag and the trailer. Does not extend the image, which would hide a truncation.
   Result<void> write_content(uint64_t address, std::span<const std::byte> bytes) const;
+  // Only of the image.
+  bool has_unreadable_content(uint64_t address, uint64_t size) const;
   Result<void> write_back_content() const;
   Result<void> sync_content() const;
   // The image has every change before `end_position`. Makes it independent of the log.

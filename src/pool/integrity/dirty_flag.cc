@@ -47,7 +47,6 @@ Result<uint64_t> compute_identity(const FileDescriptor& file) {
 // Returns null if `flag` is clear, or was set for this very file since the latest boot.
 const char* find_identity_mismatch(const Word& flag, uint64_t identity) {
   if ((flag.value & kInUse) == 0) return nullptr;
-  if (names_log(flag)) return "was in use by a durable server, whose log is missing or unusable";
   const uint64_t marked_boot = flag.tag >> kFileHashBits;
   const uint64_t current_boot = identity >> kFileHashBits;
   if (marked_boot != current_boot && marked_boot != 0 && current_boot != 0) {
@@ -74,6 +73,14 @@ Result<Word> load_valid_flag(const MappedPool& pool, uint64_t identity, const Wo
   const bool is_in_range = memory.try_load(trailer_offset, earlier_trailer);
   const Word flag = TRY(memory.load_word(kDirtyFlagOffset));
   memory.try_load(trailer_offset, later_trailer);
+  if (names_log(flag)) {
+    return make_error(
+        EUCLEAN,
+        "{0}: the pool was in use by a durable server, whose log is missing or unusable; "
+        "that log may have confirmed changes, so put it back, or use the other replica. "
+        "If both are lost, `poolfs fsck --accept {0}` gives up those changes",
+        pool.get_location());
+  }
   if (const char* cause = find_identity_mismatch(flag, identity)) return make_refusal(pool, cause);
   if (reference != Word{} && (!is_in_range || later_trailer.tag != reference.tag ||
                               earlier_trailer.value > get_generation(flag) ||

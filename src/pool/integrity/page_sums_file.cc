@@ -1,15 +1,18 @@
 #include "pool/integrity/page_sums_file.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "common/bits.h"
 #include "pool/durable/disk_file.h"
 #include "pool/integrity/content_checksum.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/integrity/replica_record.h"
 #include "pool/integrity/word_sum.h"
+#include "pool/mapped/backing_store.h"
 #include "pool/mapped/side_file.h"
 #include "pool/member_label.h"
 
@@ -18,6 +21,7 @@ namespace {
 
 constexpr uint64_t kAbsentStartTime = 0;
 constexpr uint64_t kRestoredStartTime = 1;
+constexpr uint64_t kReadSize = uint64_t{8} << 20;
 
 Result<struct stat> load_file_status(const FileDescriptor& file, const std::string& path) {
   struct stat status {};
@@ -35,9 +39,23 @@ Result<uint64_t> load_birth_time(const std::string& path) {
   return time.tv_sec * uint64_t{1'000'000'000} + time.tv_nsec;
 }
 
+std::string get_second_start_path(const std::string& start_path) {
+  return start_path + std::string(kSecondStartSuffix.substr(kStartSuffix.size()));
+}
+
 Result<void> remove_start_file(const std::string& path) {
   if (unlink(path.c_str()) == 0 || errno == ENOENT) return {};
   return make_system_error(path);
+}
+
+// A store to a hole would raise SIGBUS on a full file system. XFS needs free space for the whole
+// range of an allocation, so the existing part is left out.
+Result<void> extend_allocation(const FileDescriptor& file, off_t size, const std::string& context) {
+  const off_t old_size = TRY(load_file_status(file, context)).st_size;
+  errno = old_size < size ? posix_fallocate(file.get(), old_size, size - old_size) : 0;
+  if (errno == 0) return {};
+  return make_system_error(
+      fmt::format("{}: cannot allocate {} bytes for its page sums", context, size));
 }
 
 // Generations are comparable only between the states of one inode with one trailer ID.
@@ -71,6 +89,26 @@ Result<void> compare_added_pages(DiskFile& image, DiskFile& sums, uint64_t initi
 
 }  // namespace
 
+Result<void> PageSumsFile::erase_unreadable_blocks(const MappedPool& replica) {
+  const std::string path = TRY(get_side_file_path(replica, kSumsSuffix));
+  FileDescriptor file = TRY(open_side_file(replica, path, O_CREAT));
+  if (!TRY(is_on_disk(file.get()))) return {};
+  // A readahead would put several blocks into one folio, whose read fails as a whole.
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  const auto sums = make_disk_file(std::move(file), path);
+  const uint64_t size = TRY(sums->load_size());
+  std::vector<std::byte> buffer(std::min(size, kReadSize));
+  for (uint64_t start = 0; start < size; start += kReadSize) {
+    const auto bytes = std::span(buffer).first(std::min(kReadSize, size - start));
+    for (const uint64_t offset : TRY(read_available_blocks(*sums, start, bytes))) {
+      spdlog::warn("{}: replaces the unreadable block at offset {}", path, offset);
+      TRY(sums->write_bytes(offset, std::array<std::byte, kDiskBlockSize>{}));
+      TRY(sums->sync_file());
+    }
+  }
+  return {};
+}
+
 Result<void> PageSumsFile::check_added_blocks(const MappedPool& replica) {
   MemberLabel label;
   replica.get_memory().try_read(kMemberLabelOffset, get_writable_bytes(label));
@@ -88,7 +126,7 @@ Result<void> PageSumsFile::check_added_blocks(const MappedPool& replica) {
   // A new sums file may have no sums yet. The server then verifies the whole replica.
   if (header[kStartTime] == kAbsentStartTime) return {};
   if (TRY(load_file_id(replica)) == header[kFileId] &&
-      has_matching_header(replica, header, TRY(get_side_file_path(replica, "start")))) {
+      has_matching_header(replica, header, TRY(get_side_file_path(replica, kStartSuffix)))) {
     return {};
   }
   return compare_added_pages(*make_disk_file(TRY(replica.reopen_file()), replica.get_location()),
@@ -98,18 +136,19 @@ Result<void> PageSumsFile::check_added_blocks(const MappedPool& replica) {
 Result<std::unique_ptr<PageSumsFile>> PageSumsFile::open_file(const MappedPool& replica,
                                                               bool is_expected) {
   const std::string path = TRY(get_side_file_path(replica, kSumsSuffix));
+  TRY(erase_unreadable_blocks(replica));
   FileDescriptor file = TRY(open_side_file(replica, path, O_CREAT));
   const auto size = static_cast<off_t>(compute_file_size(replica, replica.get_size()));
   const size_t max_size = compute_file_size(replica, replica.get_memory().get_max_size());
   const size_t count = max_size / sizeof(uint64_t);
-  // A store to a hole would raise SIGBUS on a full file system.
-  errno = ftruncate(file.get(), size) == 0 ? posix_fallocate(file.get(), 0, size) : errno;
-  if (errno != 0) return make_system_error(fmt::format("{}: cannot allocate {} bytes", path, size));
+  TRY(extend_allocation(file, size, replica.get_location()));
+  if (ftruncate(file.get(), size) != 0) return make_system_error(path);
+  TRY(allocate_holes(file.get(), path));
   void* address = mmap(nullptr, max_size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) return make_system_error(path);
-  auto sums =
-      std::make_unique<PageSumsFile>(replica, std::span(static_cast<uint64_t*>(address), count),
-                                     TRY(get_side_file_path(replica, "start")), std::move(file));
+  auto sums = std::make_unique<PageSumsFile>(
+      replica, std::span(static_cast<uint64_t*>(address), count),
+      TRY(get_side_file_path(replica, kStartSuffix)), std::move(file));
 
   // A replica without the feature bit, but with a header, is a copy from before an upgrade.
   uint64_t& start_time = sums->mapping_[kStartTime];
@@ -137,10 +176,7 @@ size_t PageSumsFile::compute_file_size(const MappedPool& replica, uint64_t repli
 
 Result<void> PageSumsFile::extend_file(uint64_t replica_size) const {
   const auto size = static_cast<off_t>(compute_file_size(replica_, replica_size));
-  errno = posix_fallocate(file_.get(), 0, size);
-  if (errno == 0) return {};
-  return make_system_error(
-      fmt::format("{}: cannot allocate {} bytes for its page sums", replica_.get_location(), size));
+  return extend_allocation(file_, size, replica_.get_location());
 }
 
 PageSumsFile::~PageSumsFile() { munmap(mapping_.data(), mapping_.size_bytes()); }
@@ -148,50 +184,53 @@ PageSumsFile::~PageSumsFile() { munmap(mapping_.data(), mapping_.size_bytes()); 
 bool PageSumsFile::has_matching_header(const MappedPool& replica, std::span<const uint64_t> header,
                                        const std::string& start_path) {
   return (load_birth_time(start_path) == header[kStartTime] ||
-          load_birth_time(start_path + kSecondStartSuffix) == header[kStartTime]) &&
+          load_birth_time(get_second_start_path(start_path)) == header[kStartTime]) &&
          load_dirty_generation(replica) >= header[kGeneration];
 }
 
-Result<void> PageSumsFile::create_start_file(const std::string& path) {
-  TRY(remove_start_file(path));
-  start_file_.reset(open(path.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!start_file_.is_valid()) return make_system_error(path);
-  confirmed_header_[kStartTime] = TRY(load_birth_time(path));
-  confirmed_header_[kFileId] = TRY(load_file_id(replica_));
-  confirmed_header_[kGeneration] = load_dirty_generation(replica_);
-  return {};
-}
-
-Result<void> PageSumsFile::confirm_replica() {
-  TRY(create_start_file(start_path_));
-  std::ranges::copy(confirmed_header_, mapping_.begin());
-  is_replica_restored_ = false;
-  return remove_start_file(get_second_start_path());
+Result<void> PageSumsFile::record_start_file(const std::string& path, int open_flags) {
+  FileDescriptor file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC | open_flags, 0600));
+  if (!file.is_valid()) return make_system_error(path);
+  TRY(sync_directory_of(path));
+  confirmed_header_ = {TRY(load_birth_time(path)), TRY(load_file_id(replica_)),
+                       load_dirty_generation(replica_)};
+  start_file_ = std::move(file);
+  return sync_files();
 }
 
 // Earlier releases know only `start_path_`.
-Result<void> PageSumsFile::replace_start_file_durably() {
-  const auto switch_start_file = [this](const std::string& path) -> Result<void> {
-    TRY(create_start_file(path));
-    TRY(sync_directory_of(path));
-    return sync_files();
-  };
-  const std::string second_path = get_second_start_path();
-  if (load_birth_time(start_path_) == mapping_[kStartTime]) TRY(switch_start_file(second_path));
-  TRY(switch_start_file(start_path_));
+Result<void> PageSumsFile::replace_start_file() {
+  const std::string second_path = get_second_start_path(start_path_);
+  const uint64_t start_time =
+      start_file_.is_valid() ? confirmed_header_[kStartTime] : mapping_[kStartTime];
+  std::vector paths{start_path_};
+  if (load_birth_time(start_path_) == start_time) paths.insert(paths.begin(), second_path);
+  for (const std::string& path : paths) {
+    TRY(remove_start_file(path));
+    Result<void> result = record_start_file(path, O_CREAT | O_EXCL);
+    if (result) continue;
+    const std::string& kept_path = path == start_path_ ? second_path : start_path_;
+    if ((result.error().code != ENOSPC && result.error().code != EDQUOT) ||
+        !record_start_file(kept_path, 0)) {
+      return result;
+    }
+    spdlog::warn("{}; it keeps {}, and would miss a restore of both the replica and its sums",
+                 describe_error(result.error()), kept_path);
+    return {};
+  }
   return remove_start_file(second_path);
 }
 
-Result<void> PageSumsFile::confirm_replica_durably() {
-  if (is_confirmed_durably_) return {};
-  TRY(replace_start_file_durably());
+Result<void> PageSumsFile::confirm_replica() {
+  if (is_confirmed_) return {};
+  TRY(replace_start_file());
   is_replica_restored_ = false;
-  is_confirmed_durably_ = true;
+  is_confirmed_ = true;
   return {};
 }
 
 Result<void> PageSumsFile::invalidate_copies() {
-  return is_confirmed_durably_ ? replace_start_file_durably() : Result<void>();
+  return is_confirmed_ ? replace_start_file() : Result<void>();
 }
 
 Result<void> PageSumsFile::sync_files() const {

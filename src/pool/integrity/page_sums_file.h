@@ -5,9 +5,9 @@
 // Before a process changes the replica's content, it creates the empty *start file* `.NAME.start`
 // anew, and records its birth time and the replica's generation in the sums file. An older copy of
 // the replica has a lower generation, and an older copy of the sums file has another birth time.
-// While a durable server replaces the start file, the header names `.NAME.start2`, so that a power
-// loss leaves the file that the header names. That server also replaces the start file when it
-// stops, since a copy from during its run is otherwise a valid replica.
+// While a server replaces the start file, the header names `.NAME.start2`, so that a kill or a
+// power loss leaves the file that the header names. A durable server also replaces the start file
+// when it stops, since a copy from during its run is otherwise a valid replica.
 #pragma once
 
 #include "pool/mapped/mapped_pool.h"
@@ -23,6 +23,9 @@ class PageSumsFile {
   // stored to it yet. `is_expected` says that an earlier server has had a sums file.
   static Result<std::unique_ptr<PageSumsFile>> open_file(const MappedPool& replica,
                                                          bool is_expected);
+  // Overwrites each block that gives EIO with zeros. The sums then no longer match the replica's
+  // checksum, and are computed again.
+  static Result<void> erase_unreadable_blocks(const MappedPool& replica);
   // For a replica whose log has been replayed. If it has grown and counts as restored, reads the
   // blocks after its trailer, and fails with EUCLEAN unless each has its expected sum.
   static Result<void> check_added_blocks(const MappedPool& replica);
@@ -45,11 +48,10 @@ class PageSumsFile {
   // True if the replica's file may be older than the one that its latest server has left. Later
   // processes see that too, until one calls confirm_replica().
   bool is_replica_restored() const { return is_replica_restored_; }
-  // The caller holds the dirty flag, and has not changed the replica's content yet.
+  // The caller holds the dirty flag, and has not changed the replica's content yet. Later calls do
+  // nothing.
   Result<void> confirm_replica();
-  // The same for a durable server. Later calls do nothing.
-  Result<void> confirm_replica_durably();
-  // For a server that stops. Makes each earlier copy of a durably confirmed replica count as
+  // For a durable server that stops. Makes each earlier copy of a confirmed replica count as
   // restored, and does nothing otherwise.
   Result<void> invalidate_copies();
   // Also rewrites the header, so that damage during this run does not count as a restore.
@@ -58,15 +60,13 @@ class PageSumsFile {
  private:
   enum HeaderIndex : size_t { kStartTime, kFileId, kGeneration, kHeaderCount };
   static_assert(kStorageOffset == kHeaderCount * sizeof(uint64_t));
-  static constexpr char kSecondStartSuffix = '2';
 
   static size_t compute_file_size(const MappedPool& replica, uint64_t replica_size);
-  std::string get_second_start_path() const { return start_path_ + kSecondStartSuffix; }
   static bool has_matching_header(const MappedPool& replica, std::span<const uint64_t> header,
                                   const std::string& start_path);
-  // Also sets `confirmed_header_`.
-  Result<void> create_start_file(const std::string& path);
-  Result<void> replace_start_file_durably();
+  // Opens `path`, and makes the stored header name it.
+  Result<void> record_start_file(const std::string& path, int open_flags);
+  Result<void> replace_start_file();
 
   const MappedPool& replica_;
   const FileDescriptor file_;
@@ -75,7 +75,7 @@ class PageSumsFile {
   FileDescriptor start_file_;  // Invalid until confirm_replica().
   std::array<uint64_t, kHeaderCount> confirmed_header_{};
   bool is_replica_restored_ = false;
-  bool is_confirmed_durably_ = false;
+  bool is_confirmed_ = false;
 };
 
 }  // namespace poolfs

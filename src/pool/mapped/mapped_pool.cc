@@ -210,10 +210,12 @@ Result<void> MappedPool::extend_file(uint64_t size) {
   return {};
 }
 
-Result<void> MappedPool::make_mapping_private(std::span<const Region> paged_regions) {
+Result<void> MappedPool::make_mapping_private(std::span<const Region> paged_regions,
+                                              bool has_page_sums) {
   is_private_ = true;
   // A mapping can outlive a killed process for a moment, and must not keep the lock of `file_`.
-  const Result<void> result = mapping_.make_private(TRY(reopen_file()).get(), paged_regions);
+  const Result<void> result =
+      mapping_.make_private(TRY(reopen_file()).get(), paged_regions, has_page_sums);
   return result ? result : add_error_context(location_, result.error());
 }
 

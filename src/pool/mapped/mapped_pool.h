@@ -63,7 +63,7 @@ class MappedPool final : public Pool {
   Result<void> extend_file(uint64_t size);
 
   // For a durable server: no store reaches the file from now on. See MemoryMapping::make_private().
-  Result<void> make_mapping_private(std::span<const Region> paged_regions);
+  Result<void> make_mapping_private(std::span<const Region> paged_regions, bool has_page_sums);
   // A kill does not tear this write of at most one page.
   Result<void> write_atomically(PoolOffset offset, std::span<const std::byte> bytes) const;
 

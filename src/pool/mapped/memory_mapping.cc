@@ -8,21 +8,32 @@
 
 #include "common/bits.h"
 #include "common/thread/thread_sanitizer.h"
+#include "pool/durable/disk_file.h"
 #include "pool/mapped/backing_store.h"
 
 namespace poolfs {
 namespace {
 
 // Pages of zeros are not touched, so that an unused part of the pool takes no memory.
-Result<void> read_into_memory(int descriptor, off_t offset, std::span<std::byte> output) {
+Result<void> read_into_memory(int descriptor, off_t offset, std::span<std::byte> output,
+                              bool has_page_sums) {
   constexpr size_t kPageSize = 4096;
   const std::vector<std::byte> zeros(kPageSize);
   std::vector<std::byte> buffer(kHugePageSize);
+  const auto file =
+      make_disk_file(FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)), "the file");
   while (!output.empty()) {
     const auto size = static_cast<ssize_t>(std::min(buffer.size(), output.size()));
-    errno = EIO;  // For a short read.
-    if (pread(descriptor, buffer.data(), size, offset) != size)
-      return make_system_error(fmt::format("cannot read {} bytes at offset {}", size, offset));
+    const auto bytes = std::span(buffer).first(size);
+    if (Result<void> result = file->read_bytes(offset, bytes); !result) {
+      if (!has_page_sums) return result;
+      // A readahead has put several blocks into one folio, whose read fails as a whole.
+      posix_fadvise(descriptor, offset, size, POSIX_FADV_DONTNEED);
+      posix_fadvise(descriptor, 0, 0, POSIX_FADV_RANDOM);
+      if (TRY(read_available_blocks(*file, offset, bytes)).size() * kPageSize >= bytes.size())
+        return result;
+      posix_fadvise(descriptor, 0, 0, POSIX_FADV_NORMAL);
+    }
     posix_fadvise(descriptor, offset, size, POSIX_FADV_DONTNEED);
     for (ssize_t start = 0; start < size; start += kPageSize) {
       const auto page = std::span(buffer).subspan(start, std::min<size_t>(kPageSize, size - start));
@@ -37,7 +48,8 @@ Result<void> read_into_memory(int descriptor, off_t offset, std::span<std::byte>
 
 }  // namespace
 
-Result<void> MemoryMapping::make_private(int descriptor, std::span<const Region> paged_regions) {
+Result<void> MemoryMapping::make_private(int descriptor, std::span<const Region> paged_regions,
+                                         bool has_page_sums) {
   const auto map_range = [&](uint64_t start, uint64_t end, bool is_paged) -> Result<void> {
     if (start == end) return {};
     const std::span<std::byte> bytes = bytes_.subspan(start, end - start);
@@ -49,7 +61,7 @@ Result<void> MemoryMapping::make_private(int descriptor, std::span<const Region>
     madvise(bytes.data(), bytes.size(), is_paged ? MADV_RANDOM : MADV_HUGEPAGE);
     madvise(bytes.data(), bytes.size(), MADV_DONTDUMP);
     return is_paged ? Result<void>()
-                    : read_into_memory(descriptor, static_cast<off_t>(start), bytes);
+                    : read_into_memory(descriptor, static_cast<off_t>(start), bytes, has_page_sums);
   };
   uint64_t start = 0;
   for (const Region& region : paged_regions) {

@@ -25,8 +25,9 @@ class MemoryMapping {
 
   // Replaces the mapping by a private one of `descriptor` at the same address. Only the
   // page-aligned and ascending `paged_regions` stay backed by the file. The rest is read into
-  // memory now.
-  Result<void> make_private(int descriptor, std::span<const Region> paged_regions);
+  // memory now. With `has_page_sums`, which will show the damage, an unreadable block gives zeros.
+  Result<void> make_private(int descriptor, std::span<const Region> paged_regions,
+                            bool has_page_sums);
 
   std::span<std::byte> get_bytes() const { return bytes_; }
 

@@ -4,12 +4,43 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
+#include <charconv>
+
 namespace poolfs {
 
-Result<std::string> get_side_file_path(const MappedPool& pool, std::string_view suffix) {
+Result<void> check_file_version(const std::string& path, std::string_view prefix) {
+  constexpr std::string_view kMarker = "poolfs level ";
+  if (!prefix.starts_with(kMarker)) return {};
+  uint32_t level = 0;
+  std::from_chars(prefix.begin() + kMarker.size(), prefix.end(), level);
+  return make_error(EPROTONOSUPPORT,
+                    "{}: has the format of level {}, which this poolfs cannot read; upgrade poolfs",
+                    path, level);
+}
+
+Result<void> check_side_file_versions(const MappedPool& pool) {
+  for (const std::string_view suffix :
+       {kLogSuffix, kSumsSuffix, kStartSuffix, kSecondStartSuffix}) {
+    const Result<std::string> path = get_side_file_path(pool, suffix);
+    if (!path) return {};  // A new pool has no name yet.
+    const Result<FileDescriptor> file = open_side_file(pool, *path, 0);
+    std::array<char, 32> prefix{};
+    if (file && pread(file->get(), prefix.data(), prefix.size(), 0) > 0)
+      TRY(check_file_version(*path, {prefix.data(), prefix.size()}));
+  }
+  return {};
+}
+
+Result<std::filesystem::path> resolve_location(const MappedPool& pool) {
   std::error_code error;
-  const std::filesystem::path path = std::filesystem::canonical(pool.get_location(), error);
+  std::filesystem::path path = std::filesystem::canonical(pool.get_location(), error);
   if (error) return make_error(error.value(), "{}: {}", pool.get_location(), error.message());
+  return path;
+}
+
+Result<std::string> get_side_file_path(const MappedPool& pool, std::string_view suffix) {
+  const std::filesystem::path path = TRY(resolve_location(pool));
   return path.parent_path() / fmt::format(".{}.{}", path.filename().string(), suffix);
 }
 

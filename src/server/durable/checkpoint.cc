@@ -34,14 +34,16 @@ Result<void> RedoLog::attach_log() {
   appended_history_position_ = durable_history_position_ = load_latest_position(memory_);
   BatchExecutor(memory_).push_back(
       PoolOperation::make_store(kDirtyFlagOffset, make_dirty_flag(generation, log_id_)));
-  TRY(files_.write_header({.log_id = log_id_,
-                           .seed = options_.random_value,
-                           .capacity = options_.capacity,
-                           .tail = tail_},
-                          header_index_));
-  TRY(files_.get_log().sync_file());
+  TRY(write_header(tail_));
   TRY(files_.write_flag(tail_, log_id_));
   return files_.sync_content();
+}
+
+Result<void> RedoLog::write_header(uint64_t tail) const {
+  return files_.write_header({.log_id = log_id_,
+                              .seed = options_.random_value,
+                              .capacity = options_.capacity,
+                              .tail = tail});
 }
 
 Result<void> RedoLog::close_log() {
@@ -162,13 +164,7 @@ Result<void> RedoLog::finish_checkpoint() {
   TRY(flush_through(tail));
   TRY(files_.write_flag(tail, log_id_));
   TRY(files_.sync_content());
-  header_index_ = (header_index_ + 1) % kLogHeaderCount;
-  TRY(files_.write_header({.log_id = log_id_,
-                           .seed = options_.random_value,
-                           .capacity = options_.capacity,
-                           .tail = tail},
-                          header_index_));
-  TRY(files_.get_log().sync_file());
+  TRY(write_header(tail));
   {
     const std::scoped_lock lock(mutex_);
     tail_ = tail;

@@ -6,6 +6,7 @@
 #include "pool/durable/log_file.h"
 #include "pool/integrity/content_checksum.h"
 #include "pool/integrity/dirty_flag.h"
+#include "pool/integrity/replica_record.h"
 #include "pool/mapped/backing_store.h"
 #include "pool/protocol/handshake.h"
 
@@ -13,7 +14,6 @@ namespace poolfs {
 namespace {
 
 // The capacity also bounds the memory of the data that no checkpoint has written yet.
-constexpr uint64_t kMinLogCapacity = uint64_t{32} << 20;
 constexpr uint64_t kMaxLogCapacity = uint64_t{256} << 20;
 constexpr uint64_t kFileBytesPerLogByte = 32;
 // Also the delay until an overwritten file is noticed.
@@ -55,10 +55,11 @@ Result<std::unique_ptr<DurableFile>> DurableFile::start(MappedPool& pool,
   }
   TRY(check_dirty_flag(pool));
   TRY(allocate_holes(pool.get_file().get(), pool.get_location()));
-  const uint64_t capacity = compute_log_capacity(pool.get_size());
-  DurableFiles files = TRY(create_durable_files(pool, capacity, !page_sums.empty()));
+  const uint64_t capacity = TRY(allocate_log(pool, compute_log_capacity(pool.get_size())));
+  DurableFiles files = TRY(open_durable_files(pool, !page_sums.empty()));
   paged_regions = align_regions(paged_regions);
-  TRY(pool.make_mapping_private(paged_regions));
+  const bool is_replica = load_replica_record(pool.get_memory()).state != FileState::kUnreplicated;
+  TRY(pool.make_mapping_private(paged_regions, is_replica && !page_sums.empty()));
   auto file = std::make_unique<DurableFile>(pool, std::move(paged_regions), page_sums,
                                             std::move(files), capacity, TRY(make_log_check(pool)));
   TRY(file->log_.attach_log());
@@ -72,18 +73,20 @@ DurableFile::DurableFile(const MappedPool& pool, std::vector<Region> paged_regio
                          std::function<Result<void>()> check_log)
     : location_(pool.get_location()),
       page_sums_(count_existing_sums(pool, page_sums), page_sums.size()),
-      log_(std::move(files), pool.get_memory(), page_sums_.get_values(),
-           {.capacity = capacity,
-            .random_value = generate_random_id(),
-            .request_flush = [this] { flush_signal_.send_signal(); },
-            .request_checkpoint = [this] { checkpoint_signal_.send_signal(); },
-            .release_pages = [this](Region region) { loader_.release_pages(region); },
-            .report_failure =
-                [this](const Error& error) {
-                  spdlog::error("{}: confirms no more requests: {}", location_,
-                                describe_error(error));
-                },
-            .check_log = std::move(check_log)}),
+      log_(
+          std::move(files), pool.get_memory(), page_sums_.get_values(),
+          {.capacity = capacity,
+           .random_value = generate_random_id(),
+           .request_flush = [this] { flush_signal_.send_signal(); },
+           .request_checkpoint = [this] { checkpoint_signal_.send_signal(); },
+           .release_pages = [this](Region region) { loader_.release_pages(region); },
+           .report_failure =
+               [this](const Error& error) {
+                 spdlog::error("{}: confirms no more requests: {}", location_,
+                               describe_error(error));
+               },
+           .check_log = std::move(check_log),
+           .count_page_sums = [&pool, page_sums] { return count_existing_sums(pool, page_sums); }}),
       loader_(pool.get_memory(), std::move(paged_regions),
               [this](const Error& error) { log_.record_failure(error); }) {
   std::ranges::copy(page_sums.first(count_existing_sums(pool, page_sums)), get_page_sums().begin());

@@ -51,8 +51,10 @@ Result<void> RedoLog::erase_page(PoolOffset offset) {
 
 std::span<const std::byte> RedoLog::get_content(uint64_t address, uint64_t size) const {
   const std::span<const std::byte> bytes =
-      address >= kSumsAddress ? std::as_bytes(page_sums_).subspan(address - kSumsAddress)
-                              : memory_.get_bytes({{}, memory_.get_size()}).subspan(address);
+      address >= kSumsAddress
+          ? std::as_bytes(page_sums_.first(std::min(page_sums_.size(), options_.count_page_sums())))
+                .subspan(address - kSumsAddress)
+          : memory_.get_bytes({{}, memory_.get_size()}).subspan(address);
   return bytes.first(std::min(size, bytes.size()));
 }
 
@@ -62,8 +64,10 @@ Result<void> RedoLog::check_memory() const {
   return make_error(EIO, "the file was truncated, or a page of it cannot be read");
 }
 
+// Includes the commit mark of the open group, so that no flush raises the result.
 uint64_t RedoLog::get_used_size() const {
-  return open_position_ + round_up(open_size_, kLogBlockSize) - tail_;
+  const uint64_t open_size = open_size_ == 0 ? 0 : round_up(open_size_, kLogBlockSize) + kLogBlockSize;
+  return open_position_ + open_size - tail_;
 }
 
 bool RedoLog::is_checkpoint_due() const {
@@ -183,19 +187,22 @@ Result<void> RedoLog::flush_open_group() {
   const GroupHeader group{.position = open_position_, .size = std::exchange(open_size_, 0)};
   const uint64_t history_position = appended_history_position_;
   const uint64_t padded_size = round_up(group.size, kLogBlockSize);
-  open_position_ += padded_size;
+  const bool has_commit_mark = is_only_copy_;
+  open_position_ += padded_size + (has_commit_mark ? kLogBlockSize : 0);
+  const uint64_t end_position = open_position_;
   open_group_.swap(flushed_group_);
   lock.unlock();
 
-  const Result<void> result =
+  Result<void> result =
       write_group(std::as_writable_bytes(std::span(flushed_group_)).first(padded_size), group);
+  if (result && has_commit_mark) result = write_commit_mark(group.position + padded_size);
   if (!result) return record_failure(result.error());
   if (flushed_group_.size() > kMaxRetainedBlockCount) flushed_group_ = LogBlocks();
 
   lock.lock();
   {
     const std::scoped_lock reply_lock(reply_mutex_);
-    durable_position_ = group.position + padded_size;
+    durable_position_ = end_position;
     durable_history_position_ = history_position;
     writes_.discard_writes_through(durable_position_);
   }
@@ -210,7 +217,6 @@ Result<void> RedoLog::write_group(std::span<std::byte> blocks, const GroupHeader
   copy_bytes(get_bytes(group), blocks);
   copy_bytes(get_bytes(compute_group_checksum(blocks.first(group.size), options_.random_value)),
              blocks);
-  constexpr uint64_t kRingOffset = kLogHeaderCount * kLogBlockSize;
   for (uint64_t written_size = 0; written_size < blocks.size(); ++completed_write_count_) {
     const uint64_t offset = (group.position + written_size) % options_.capacity;
     const uint64_t size =
@@ -219,6 +225,11 @@ Result<void> RedoLog::write_group(std::span<std::byte> blocks, const GroupHeader
     written_size += size;
   }
   return files_.get_log().sync_file();
+}
+
+Result<void> RedoLog::write_commit_mark(uint64_t position) {
+  LogBlock block{};
+  return write_group(block.bytes, {.position = position, .size = sizeof(GroupHeader)});
 }
 
 // Requires `reply_mutex_`.

@@ -40,8 +40,10 @@ struct RedoLogOptions {
   // The image has the content of these pages, and no change of them is running.
   std::function<void(Region)> release_pages{};
   std::function<void(const Error&)> report_failure{};
-  // Fails with ENOENT if a recovery would not find the log. Precedes the write of each group.
+  // Fails with ENOENT if a recovery would not find the log or the image. Precedes each group.
   std::function<Result<void>()> check_log = [] { return Result<void>(); };
+  // The page sums that their file has. The others are reserved for growth.
+  std::function<size_t()> count_page_sums = [] { return SIZE_MAX; };
 };
 
 // What the reply to a batch depends on.
@@ -65,6 +67,7 @@ class RedoLog final : public ChangeLog {
   Result<void> close_log();
 
   Result<void> flush_changes() override;
+  void set_only_copy(bool is_only_copy) override { is_only_copy_ = is_only_copy; }
   void save_page_sums(size_t count) override;
   Result<void> erase_page(PoolOffset offset) override;
   // Performs a bounded part of a checkpoint. Returns false if none is due or running.
@@ -115,7 +118,8 @@ class RedoLog final : public ChangeLog {
   Result<void> flush_through(uint64_t position);
   Result<void> flush_open_group();
   Result<void> write_group(std::span<std::byte> blocks, const GroupHeader& group);
-  // `address` may name the page sums. The result ends at their end, or at that of the memory.
+  Result<void> write_commit_mark(uint64_t position);
+  // `address` may name the page sums. The result ends with the memory, or with its existing sums.
   std::span<const std::byte> get_content(uint64_t address, uint64_t size) const;
   Result<void> check_memory() const;
 
@@ -127,6 +131,7 @@ class RedoLog final : public ChangeLog {
   void release_clean_pages();
   Result<void> write_last_checkpoint();
   Result<void> write_image_without_log();
+  Result<void> write_header(uint64_t tail) const;
   Result<void> check_image() const;
 
   const DurableFiles files_;
@@ -138,7 +143,6 @@ class RedoLog final : public ChangeLog {
   // The mutexes are locked in the order of their declarations.
   std::mutex checkpoint_mutex_;
   std::optional<Checkpoint> checkpoint_;
-  uint64_t header_index_ = 0;  // Of the latest header.
   std::vector<std::byte> slice_;
 
   std::mutex flush_mutex_;
@@ -172,6 +176,8 @@ class RedoLog final : public ChangeLog {
   std::atomic<uint64_t> durable_position_ = 0;
   std::atomic<bool> has_space_ = true;
   std::atomic<bool> has_failed_ = false;
+
+  std::atomic<bool> is_only_copy_ = true;
 
   // Of is_stalled().
   std::atomic<uint64_t> completed_write_count_ = 0;

@@ -105,6 +105,7 @@ ReplicaStatus Replica::get_status() const {
 
 void Replica::store_record(const ReplicaRecord& record) {
   record_ = record;
+  if (file_.log != nullptr) file_.log->set_only_copy(record.state == FileState::kSole);
   {
     const LoggedChange change(file_.log, Region{kReplicaRecordOffset, sizeof(record)});
     (is_retired_ ? record_retirement : store_replica_record)(file_.memory, record);

@@ -31,11 +31,13 @@ ControlSession::~ControlSession() {
 Result<void> ControlSession::receive_frames(ByteStream& stream, ByteBuffer& output) {
   std::span<const std::byte>& bytes =
       input_.add_received_bytes(TRY(stream.receive_bytes(input_.get_free_space())));
-  while (log_id_ == 0 && !has_deferred_records()) {
+  while (log_id_ == 0 && deferred_size_ == 0) {
     std::span<const std::byte> remainder = bytes;
     const std::optional<Frame> frame = TRY(take_frame(remainder));
     if (!frame) return {};
     if (frame->type == FrameType::kLogBegin && replica_ != nullptr) break;
+    is_request_deferred_ = !TRY(prepare_request(*frame));
+    if (is_request_deferred_) return {};
     append_to_buffer(output, TRY(handle_request(*frame)));
     bytes = remainder;
   }
@@ -44,11 +46,23 @@ Result<void> ControlSession::receive_frames(ByteStream& stream, ByteBuffer& outp
   return {};
 }
 
+Result<bool> ControlSession::prepare_request(const Frame& request) {
+  if (!disk_gate_ || replica_ == nullptr || request.type != FrameType::kScrubRequest) return true;
+  const Region segment = TRY(replica_->get_scrub_segment(request));
+  for (; loaded_size_ < segment.size; loaded_size_ += kScrubReadSize) {
+    const Region part{segment.offset + loaded_size_, std::min(kScrubReadSize, segment.size - loaded_size_)};
+    const auto list_regions = [part] { return AccessedRegions{.read_regions = {part}}; };
+    if (!TRY(disk_gate_->prepare_access(false, list_regions))) return false;
+  }
+  loaded_size_ = 0;
+  return true;
+}
+
 // Records continue to arrive while earlier ones wait for their pages or for their flush.
 Result<void> ControlSession::receive_durable_log(std::span<const std::byte>& bytes,
                                                  ByteBuffer& output) {
   for (bool has_more_bytes = !bytes.empty(); has_more_bytes;) {
-    if (!has_deferred_records()) deferred_size_ = bytes.size();
+    if (deferred_size_ == 0) deferred_size_ = bytes.size();
     std::span<const std::byte> records = bytes.first(deferred_size_);
     const auto list_regions = [&] {
       return AccessedRegions{.written_regions =

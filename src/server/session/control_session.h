@@ -37,9 +37,11 @@ class ControlSession {
   // acknowledgements that have become durable.
   void append_due_answers(ByteBuffer& output);
   // If true, call receive_frames() after each run of the waker, even if no bytes have arrived.
-  bool has_deferred_records() const { return deferred_size_ != 0; }
+  bool has_deferred_records() const { return deferred_size_ != 0 || is_request_deferred_; }
 
  private:
+  // Returns false while `request` would wait for the disk.
+  Result<bool> prepare_request(const Frame& request);
   Result<ByteBuffer> handle_request(const Frame& request);
   Result<void> receive_durable_log(std::span<const std::byte>& bytes, ByteBuffer& output);
   void release_held_output(ByteBuffer& output);
@@ -50,6 +52,8 @@ class ControlSession {
   // Each waits until its log position is durable (rule 25 of docs/internals/replication.md).
   std::deque<std::pair<uint64_t, ByteBuffer>> held_output_;
   size_t deferred_size_ = 0;  // Of the received records that wait for the disk.
+  bool is_request_deferred_ = false;
+  uint64_t loaded_size_ = 0;  // Of the segment of that request.
   std::atomic<uint64_t> due_answer_position_ = 0;
   std::atomic<uint64_t> due_answer_count_ = 0;
   const Waker add_due_answer_;

@@ -209,8 +209,9 @@ Result<MachineTable> MachineRecord::read_stored_table() const {
   if (!S_ISREG(status.st_mode) || (status.st_uid != geteuid() && status.st_uid != 0))
     return make_error(EPERM, "{}: is not a regular file of this user; remove it", table_path_);
   std::ifstream file(table_path_);
-  const Result<MachineTable> table =
-      decode_machine_table({std::istreambuf_iterator<char>(file), {}});
+  const std::string text(std::istreambuf_iterator<char>(file), {});
+  TRY(check_file_version(table_path_, text));
+  const Result<MachineTable> table = decode_machine_table(text);
   if (!table) spdlog::warn("{}: {}, and is ignored", table_path_, table.error().message);
   return table.value_or(MachineTable());
 }

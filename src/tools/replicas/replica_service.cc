@@ -6,6 +6,7 @@
 
 #include "admin/pool_member.h"
 #include "format/level_word.h"
+#include "pool/durable/log_file.h"
 #include "pool/pool_url.h"
 #include "pool/remote/remote_pool.h"
 #include "pool/remote/replicas/machine_client.h"
@@ -20,6 +21,13 @@ constexpr std::chrono::milliseconds kCreationRetryDelay{200};
 constexpr std::chrono::milliseconds kExclusionRetryDelay{500};
 constexpr std::chrono::seconds kWarningPeriod{60};
 constexpr std::chrono::seconds kFirstWarningDelay{3};
+constexpr std::chrono::seconds kStorageRetryDelay{10};
+
+bool is_storage_error(const Error& error) {
+  return error.code == kUnreadableHeader ||
+         (error.code == EIO && error.kind != ErrorKind::kCorruption) || error.code == ENOSPC ||
+         error.code == EDQUOT || error.code == EROFS;
+}
 
 Result<std::string> choose_own_address(const ReplicaServiceOptions& options) {
   if (!options.own_address.empty()) return options.own_address;
@@ -99,7 +107,20 @@ Result<void> ReplicaService::restart_server() {
   if (!listener_) listener_ = TRY(open_server_port(options_.server));
   std::error_code error;
   had_file_ = exists(options_.path, error);
-  const auto stored = TRY(open_replica_file(options_.path));
+  storage_error_code_ = 0;
+  Result<void> result = open_replica_file(options_.path)
+                            .and_then(std::bind_front(&ReplicaService::start_server, this));
+  if (result || !is_storage_error(result.error())) return result;
+  // The machine's other replicas, and the arbiter and the status on this port, do not need the
+  // file.
+  spdlog::error("{}; it serves without that file, and tries again in {} s",
+                describe_error(result.error()), kStorageRetryDelay.count());
+  storage_error_code_ = result.error().code;
+  storage_retry_time_ = std::chrono::steady_clock::now() + kStorageRetryDelay;
+  return start_server({.file = {.is_damaged = true}});
+}
+
+Result<void> ReplicaService::start_server(const StoredReplica& stored) {
   const MemberIdentity& identity = stored.file.identity;
   const uint32_t expected_index = options_.member_index.value_or(identity.member_index);
   if (identity.is_known() && identity.member_index != expected_index) {
@@ -113,7 +134,7 @@ Result<void> ReplicaService::restart_server() {
       .file = stored.file,
       .mark_file_replicated = [pool = stored.pool] { return set_replication_feature(*pool, true); },
       .has_had_sums_file = stored.has_had_sums_file};
-  if (!stored.pool) failed_regions_.clear();
+  if (!stored.pool && storage_error_code_ == 0) failed_regions_.clear();
   configuration.file.failed_regions = failed_regions_;
   configuration.options.prefers_primary_role = options_.prefers_primary_role;
   configuration.options.file_index = options_.file_index;
@@ -163,6 +184,10 @@ Result<void> ReplicaService::maintain_replica() {
   if (status.record.state <= FileState::kSole) return {};
   std::error_code error;
   if (server_->has_pool() || had_file_ != exists(options_.path, error)) return restart_server();
+  if (storage_error_code_ != 0) {
+    if (std::chrono::steady_clock::now() >= storage_retry_time_) return restart_server();
+    if (storage_error_code_ != kUnreadableHeader) return {};  // The file may be intact.
+  }
 
   for (const Peer& peer : peers) {
     if (can_create_file_from(*peer.status, options_.get_assignment()) &&

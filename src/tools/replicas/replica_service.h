@@ -6,6 +6,7 @@
 
 namespace poolfs {
 
+struct StoredReplica;
 struct Superblock;
 
 struct ReplicaServiceOptions {
@@ -53,7 +54,8 @@ class ReplicaService {
   // Stops the server and releases its port for good, unless its role has changed since it had
   // `state_id`.
   bool try_stop_server(uint64_t state_id);
-  // Opens the file again, and returns once the server listens.
+  // Opens the file again, and returns once the server listens. If the storage fails, that server
+  // has no file until a later attempt.
   Result<void> restart_server();
   // Call this periodically. It fails for a wrong configuration, or if it cannot create the file.
   Result<void> maintain_replica();
@@ -63,6 +65,8 @@ class ReplicaService {
   void visit_server(const std::function<void(MemoryServer&)>& visit);
 
  private:
+  // Requires `mutex_`.
+  Result<void> start_server(const StoredReplica& stored);
   // Requires `mutex_` and a server.
   void apply_assignment();
   Result<void> check_peer(const ReplicaStatus& status, const ReplicaStatusFields& peer) const;
@@ -84,6 +88,8 @@ class ReplicaService {
   std::unique_ptr<MemoryServer> server_;
   std::vector<Region> failed_regions_;  // Of the earlier servers of the current file.
   bool had_file_ = false;               // At the latest restart_server().
+  int storage_error_code_ = 0;          // Why the server has no file, although one may exist.
+  std::chrono::steady_clock::time_point storage_retry_time_;
   bool was_peer_absent_ = false;
   bool is_unused_ = false;
   std::string creation_obstacle_;

@@ -7,6 +7,7 @@
 #include "admin/pool_member.h"
 #include "format/growth.h"
 #include "format/level_word.h"
+#include "pool/durable/log_file.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/mapped/backing_store.h"
 #include "pool/partitioned/member_connection.h"
@@ -42,7 +43,7 @@ Result<void> enable_growth(MappedPool& pool, const Layout& layout, ReplicaFile& 
   file.size_word_address = growth.get_member_size_word();
   FileDescriptor server_lock;  // A running server may be extending the file.
   if (pool.get_size() != initial_size) server_lock = TRY(pool.acquire_server_lock());
-  uint64_t size = decode_size_word(TRY(pool.get_memory().load_word(file.size_word_address)))
+  uint64_t size = decode_size_word(TRY(read_stored_word(pool, file.size_word_address)))
                       .value_or(pool.get_size());
   if (growth.compute_added_count(size) == 0) {
     if (pool.get_size() != initial_size && growth.compute_added_count(pool.get_size()) == 0)
@@ -113,6 +114,19 @@ Result<void> write_header(const MappedPool& pool, const Superblock& superblock) 
   return reset_dirty_flag(pool, TRY(get_trailer_offset(superblock)), generate_random_id());
 }
 
+Result<void> check_member_size(const std::string& location, uint64_t size,
+                               const Superblock& superblock, uint64_t file_size) {
+  if (size == file_size ||
+      (superblock.is_partitioned() &&
+       GrowthLayout(TRY(superblock.compute_layout())).compute_added_count(size) != 0)) {
+    return {};
+  }
+  return make_error(EEXIST,
+                    "{}: has a size of {} bytes, but the member has {}; remove the file, or give "
+                    "another path",
+                    location, size, file_size);
+}
+
 Result<void> check_overwritable(const MappedPool& pool, const Superblock& superblock,
                                 uint64_t file_size) {
   TRY(check_unused(pool));
@@ -120,20 +134,25 @@ Result<void> check_overwritable(const MappedPool& pool, const Superblock& superb
   if (old_superblock.geometry.hash_seed == superblock.geometry.hash_seed) return {};
   if (has_valid_checksum(old_superblock) && old_superblock.label.geometry.is_striped())
     return make_striped_pool_error(pool.get_location());
-  const bool has_grown_size =
-      superblock.is_partitioned() &&
-      GrowthLayout(TRY(superblock.compute_layout())).compute_added_count(pool.get_size()) != 0;
-  if (pool.get_size() != file_size && !has_grown_size) {
-    return make_error(EEXIST,
-                      "{}: has a size of {} bytes, but the member has {}; remove the file, or give "
-                      "another path",
-                      pool.get_location(), pool.get_size(), file_size);
-  }
+  TRY(check_member_size(pool.get_location(), pool.get_size(), superblock, file_size));
   // Only a damaged member has both the path and the exact size of a partition's file.
   if (superblock.is_partitioned() || old_superblock.magic == kMagic || has_zero_header(pool))
     return {};
   return make_error(EEXIST, "{}: not a poolfs pool; remove the file, or give another path",
                     pool.get_location());
+}
+
+// Returns false if there is no file to overwrite.
+Result<bool> check_old_file(const std::filesystem::path& path, const Superblock& superblock,
+                            uint64_t file_size) {
+  const Result<std::shared_ptr<MappedPool>> pool = map_existing_file(path);
+  if (std::error_code error; !pool && pool.error().code == kUnreadableHeader) {
+    TRY(check_member_size(path, std::filesystem::file_size(path, error), superblock, file_size));
+    return true;
+  }
+  if (TRY(pool) == nullptr) return false;
+  TRY(check_overwritable(**pool, superblock, file_size));
+  return true;
 }
 
 }  // namespace
@@ -197,14 +216,15 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
     replica.file.is_damaged = true;
     return replica;
   }
+  const Layout layout = TRY(superblock.compute_layout());
+  const PoolOffset address = get_member_offset(layout, LevelWord::get_address(layout));
+  if (superblock.label.member_index == 0) TRY(read_stored_word(*pool, address));
   TRY(check_stored_level(*pool));
   replica.pool = pool;
   replica.has_had_sums_file = (superblock.features & kPageSumsFeature) != 0;
   replica.file.memory = pool->get_memory();
   replica.file.host_verified_regions = TRY(list_host_verified_regions(superblock));
   if (superblock.label.member_index == 0) {
-    const Layout layout = TRY(superblock.compute_layout());
-    const PoolOffset address = get_member_offset(layout, LevelWord::get_address(layout));
     // The limit keeps a damaged word from stopping other servers of this release.
     replica.file.load_active_level = [memory = pool->get_memory(), address] {
       const Word word = memory.load_word(address).value_or(Word{});
@@ -230,10 +250,7 @@ Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
 
 Result<void> prepare_replica_file(const std::filesystem::path& path, const Superblock& superblock,
                                   uint64_t file_size) {
-  std::shared_ptr<MappedPool> pool = TRY(map_existing_file(path));
-  const bool has_old_file = pool != nullptr;
-  if (has_old_file) TRY(check_overwritable(*pool, superblock, file_size));
-  pool.reset();
+  const bool has_old_file = TRY(check_old_file(path, superblock, file_size));
   // The program that has damaged the old file may still write to it, so its inode is not reused.
   const NewPoolFile file = TRY(NewPoolFile::create(TRY(resolve_pool_path(path)), has_old_file));
   // The file system may have space for only one of the two files.
