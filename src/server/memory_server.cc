@@ -42,7 +42,8 @@ Result<std::unique_ptr<MemoryServer>> MemoryServer::start(std::shared_ptr<Mapped
     ServerContext& context = server->context_;
     if (options.paged_regions) {
       TRY(server->pool_->check_unreplicated());
-      server->durable_file_ = TRY(DurableFile::start(*server->pool_, *options.paged_regions));
+      server->durable_file_ = TRY(DurableFile::start(*server->pool_, *options.paged_regions, {},
+                                                     options.host_verified_regions));
       context.disk = server->durable_file_->get_context();
       const LoggedChange change(context.disk.log,
                                 Region{kReplicaRecordOffset, sizeof(ReplicaRecord)});

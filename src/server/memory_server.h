@@ -26,6 +26,8 @@ struct ServerOptions {
   bool is_formatted = false;
   // If set, the server is durable, and reads only these ascending regions from its file on demand.
   std::optional<std::vector<Region>> paged_regions{};
+  // Of a durable server without replicas, which replaces an unreadable page in them by zeros.
+  std::vector<Region> host_verified_regions{};
   std::shared_ptr<ServerProcess> process{};  // Null selects a new one.
   std::shared_ptr<Listener> listener{};      // Null opens `listen_address`.
 };

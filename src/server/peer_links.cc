@@ -45,6 +45,7 @@ void RequestLink::send_requests() {
     lock.unlock();
     const Result<Frame> reply = client_.exchange_frames(request, stop_source_.get_token());
     lock.lock();
+    level_ = reply ? client_.get_level() : 0;
     if (!is_closed()) handle_reply_(reply);
   }
   is_finished_ = true;

@@ -43,6 +43,8 @@ class RequestLink final : public PeerLink {
 
   // Drops the oldest request if too many are waiting.
   void add_request(ByteBuffer request);
+  // The highest level that both ends support, or 0 unless the latest request was answered.
+  uint32_t get_level() const { return level_; }
 
  private:
   void send_requests();
@@ -50,6 +52,7 @@ class RequestLink final : public PeerLink {
   ControlClient client_;
   const ReplyHandler handle_reply_;
   std::deque<ByteBuffer> requests_;
+  uint32_t level_ = 0;
   std::jthread thread_;
 };
 

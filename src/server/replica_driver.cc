@@ -16,6 +16,16 @@ constexpr std::chrono::seconds kStallRecoveryDuration{1};
 // In failover timeouts. The primary closes the log of a backup only after 5.
 constexpr uint64_t kMaxDiskStallDuration = 4;
 
+// The claimant of a request that only keeps the level of an unused arbiter known.
+constexpr uint64_t kProbeId = UINT64_MAX;
+constexpr uint64_t kProbeTickCount = 20;
+
+bool is_probe_reply(const Frame& frame) {
+  if (frame.type != FrameType::kArbiterReply) return false;
+  const auto message = decode_message<ArbiterReply>(frame.type, frame);
+  return message && message->request.claimant_id == kProbeId;
+}
+
 bool is_ticket_claim(std::span<const std::byte> request) {
   const Result<std::optional<Frame>> frame = take_frame(request);
   if (!frame || !*frame || (*frame)->type != FrameType::kArbiterRequest) return false;
@@ -122,18 +132,43 @@ bool ReplicaDriver::has_disk_failed() const {
   return configuration_.disk.log != nullptr && !configuration_.disk.log->get_failure();
 }
 
-// A sole replica waits for its disk, since no other could take its place.
+// A sole replica waits for its disk, since no other could take its place. The files of one device
+// time out together, since a call that needs several would otherwise wait for each in turn.
 void ReplicaDriver::check_disk_progress() {
-  const auto [log, loader] = configuration_.disk;
+  const auto [log, loader, device_timeout_count] = configuration_.disk;
   if (log == nullptr) return;
   const bool is_stalled = loader->is_stalled();
   stalled_tick_count_ = log->is_stalled() || is_stalled ? stalled_tick_count_ + 1 : 0;
-  if (stalled_tick_count_ <= kMaxDiskStallDuration * configuration_.options.timeout_tick_count)
+  const uint64_t max_tick_count = kMaxDiskStallDuration * configuration_.options.timeout_tick_count;
+  if (stalled_tick_count_ > max_tick_count) ++*device_timeout_count;
+  const uint64_t timeout_count = *device_timeout_count;
+  if (std::exchange(observed_timeout_count_, timeout_count).value_or(timeout_count) ==
+      timeout_count)
     return;
   const ReplicaStatus status = replica_.get_status();
   if (status.role != ReplicaRole::kBackup && status.backup_log_id == 0) return;
   log->record_failure({ETIMEDOUT, fmt::format("its disk has not answered for {} ms",
-                                              stalled_tick_count_ * kTickPeriod.count())});
+                                              max_tick_count * kTickPeriod.count())});
+}
+
+// With --machines, each arbiter is a machine with replicas, whose statuses have its level.
+void ReplicaDriver::probe_idle_arbiters() {
+  if (configuration_.options.file_index != kNoFileIndex) return;
+  for (const std::string& address : arbiter_addresses_) {
+    const auto entry = request_targets_.find(address);
+    if (entry == request_targets_.end() || entry->second.idle_tick_count >= kProbeTickCount)
+      send_request(address, make_frame(FrameType::kArbiterRequest, ArbiterRequest{kProbeId}));
+  }
+}
+
+uint64_t ReplicaDriver::get_arbiter_level() {
+  uint32_t level = kMaxLevel;
+  if (configuration_.options.file_index != kNoFileIndex) return level;
+  for (const std::string& address : arbiter_addresses_) {
+    const auto entry = request_targets_.find(address);
+    level = std::min(level, entry == request_targets_.end() ? 0 : entry->second.link->get_level());
+  }
+  return level;
 }
 
 void ReplicaDriver::start_timer() {
@@ -171,6 +206,7 @@ void ReplicaDriver::run_timer(const std::stop_token& stop_token) {
       if (is_overloaded) replica.record_overload();
       replica.handle_tick();
       check_disk_progress();
+      probe_idle_arbiters();
       finished_links = take_finished_links();
     });
     const Clock::time_point end = Clock::now();
@@ -446,8 +482,9 @@ void ReplicaDriver::send_request(const std::string& address, ByteBuffer request)
 
 void ReplicaDriver::handle_reply(const std::string& address, const Result<Frame>& reply) {
   discard_overwritten_file();
-  const Result<void> result =
-      reply.and_then([&](const Frame& frame) { return replica_.handle_reply(address, frame); });
+  const Result<void> result = reply.and_then([&](const Frame& frame) {
+    return is_probe_reply(frame) ? Result<void>() : replica_.handle_reply(address, frame);
+  });
   if (!result) replica_.handle_failed_request(address);
   announce_new_addresses();
   wake_released_sessions();

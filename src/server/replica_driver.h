@@ -116,6 +116,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   Result<PrimaryRun*> find_run(uint64_t run_id);
   void discard_overwritten_file();
   void check_disk_progress();
+  void probe_idle_arbiters();
   void wake_released_sessions();
   void announce_new_addresses();
   std::vector<std::shared_ptr<PeerLink>> take_finished_links();
@@ -124,6 +125,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   uint64_t generate_id() override { return generate_random_id(); }
   std::vector<std::string> list_arbiters() override { return arbiter_addresses_; }
   uint64_t count_pollers() override { return address_handlers_.size(); }
+  uint64_t get_arbiter_level() override;
   void send_request(const std::string& address, ByteBuffer request) override;
   std::unique_ptr<LogStream> open_log(const std::string& address, uint64_t log_id) override;
   void notify_subscriber(uint64_t subscriber_id) override;
@@ -141,7 +143,8 @@ class ReplicaDriver : private ReplicaEnvironment {
   std::mutex mutex_;
   Lock* current_lock_ = nullptr;  // Null while a link holds `mutex_`.
   bool are_links_closed_ = false;
-  uint64_t stalled_tick_count_ = 0;  // Of the disk.
+  uint64_t stalled_tick_count_ = 0;                 // Of the disk.
+  std::optional<uint64_t> observed_timeout_count_;  // Of its device.
   std::vector<std::string> arbiter_addresses_;
   std::vector<std::shared_ptr<PeerLink>> links_;  // Also the closed ones, until they have finished.
   std::map<std::string, RequestTarget> request_targets_;

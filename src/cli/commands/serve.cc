@@ -204,6 +204,7 @@ Result<int> serve_single_copy(const ServeArguments& arguments) {
     spdlog::warn("{}", describe_error(pool_context.error()));
   }
   options.paged_regions = TRY(list_paged_regions(*pool));
+  options.host_verified_regions = TRY(list_host_verified_regions(*pool));
   const auto server = TRY(MemoryServer::start(pool, options));
   const auto wait_for_disk_failure = [&](const std::stop_token& stop_token) -> Result<void> {
     while (sleep_unless_stopped(kDiskCheckPeriod, stop_token)) TRY(server->get_disk_failure());

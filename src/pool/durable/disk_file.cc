@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -16,6 +17,7 @@ namespace {
 constexpr size_t kMaxUnreadableBlockCount = 1024;
 // The last word of an image is its trailer, which must not be split.
 constexpr size_t kTailSize = 16;
+constexpr const char* kStampName = "user.poolfs.stamp";
 
 class SystemFile final : public DiskFile {
  public:
@@ -47,6 +49,14 @@ class SystemFile final : public DiskFile {
   Result<void> sync_file() override {
     if (fdatasync(file_.get()) == 0) return {};
     return make_system_error(fmt::format("cannot synchronize {}", path_));
+  }
+  uint64_t load_stamp() override {
+    uint64_t stamp = 0;
+    fgetxattr(file_.get(), kStampName, &stamp, sizeof(stamp));
+    return stamp;
+  }
+  void raise_stamp(uint64_t stamp) override {
+    if (stamp > load_stamp()) fsetxattr(file_.get(), kStampName, &stamp, sizeof(stamp), 0);
   }
   Result<void> write_back() override {
     constexpr unsigned kFlags =

@@ -28,6 +28,10 @@ class DiskFile {
     return write_bytes(offset, bytes);
   }
   virtual Result<void> sync_file() = 0;
+  // A number among the file's attributes, which a write of older content leaves unchanged. It only
+  // rises, and stays 0 on a file system that cannot store it.
+  virtual uint64_t load_stamp() { return 0; }
+  virtual void raise_stamp(uint64_t /*stamp*/) {}
   // Returns once the drive has received the writes. They are not durable yet.
   virtual Result<void> write_back() { return {}; }
 };

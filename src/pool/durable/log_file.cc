@@ -24,12 +24,25 @@ Result<void> fill_log(DiskFile& log, uint64_t start, uint64_t size) {
   return log.sync_file();
 }
 
+// A restore that replaces the image's stamp also sets the modification times. A server's write
+// leaves that time equal to the change time, which no program can set.
+Result<bool> has_restored_log_attributes(const MappedPool& pool) {
+  const std::string path = TRY(get_side_file_path(pool, kLogSuffix));
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return make_system_error(path);
+  return status.st_mtim.tv_sec != status.st_ctim.tv_sec ||
+         status.st_mtim.tv_nsec != status.st_ctim.tv_nsec;
+}
+
 Result<void> replay_log(const MappedPool& pool) {
   // A replica rebuilds a missing sums file.
   const bool has_page_sums = access(TRY(get_side_file_path(pool, kSumsSuffix)).c_str(), F_OK) == 0;
   if (has_page_sums) TRY(PageSumsFile::erase_unreadable_blocks(pool));
-  return recover_image(TRY(open_durable_files(pool, has_page_sums)), [&] {
-    return has_page_sums ? PageSumsFile::check_added_blocks(pool) : Result<void>();
+  const DurableFiles files = TRY(open_durable_files(pool, has_page_sums));
+  return recover_image(files, [&]() -> Result<void> {
+    if (!has_page_sums) return {};
+    return PageSumsFile::check_added_blocks(
+        pool, TRY(files.has_had_later_trailer()) || TRY(has_restored_log_attributes(pool)));
   });
 }
 

@@ -87,8 +87,14 @@ Result<uint64_t> DurableFiles::read_trailer_position() const {
 
 Result<void> DurableFiles::write_trailer(uint64_t position) const {
   if (trailer_reference_ == Word{}) return {};
+  if (sums_ && TRY(image_->load_size()) > trailer_reference_.value + sizeof(Word))
+    image_->raise_stamp(position);
   return image_->overwrite_bytes(trailer_reference_.value,
                                  get_bytes(Word{position / kLogBlockSize, trailer_reference_.tag}));
+}
+
+Result<bool> DurableFiles::has_had_later_trailer() const {
+  return image_->load_stamp() > TRY(read_trailer_position());
 }
 
 Result<void> DurableFiles::check_image_size(uint64_t min_size) const {

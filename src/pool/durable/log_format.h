@@ -82,6 +82,9 @@ class DurableFiles {
   // Returns 0 for an image without a trailer. Fails with EUCLEAN if the trailer is missing.
   Result<uint64_t> read_trailer_position() const;
   Result<void> write_trailer(uint64_t position) const;
+  // True for a grown replica whose content was overwritten by a copy from before a later
+  // checkpoint.
+  Result<bool> has_had_later_trailer() const;
 
   // Fails with ENODATA if the image has fewer than `min_size` bytes.
   Result<void> check_image_size(uint64_t min_size) const;

@@ -1,5 +1,6 @@
 #include "pool/durable/page_loader.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
 #include <array>
@@ -14,6 +15,14 @@ constexpr uint64_t kPageSize = 4096;
 constexpr size_t kMaxReaderCount = 64;
 // The kernel shortens a larger readahead to the device's limit.
 constexpr size_t kReadaheadSize = size_t{128} << 10;
+// More unreadable pages are a failure of the disk, which may be transient.
+constexpr size_t kMaxSubstitutedCount = 64;
+
+bool is_within_any(std::span<const Region> regions, Region part) {
+  return std::ranges::any_of(regions, [part](const Region& region) {
+    return region.offset <= part.offset && part.offset + part.size <= region.offset + region.size;
+  });
+}
 
 bool try_populate_pages(std::span<std::byte> bytes, int advice) {
   return madvise(bytes.data(), bytes.size(), advice) == 0 || errno != EFAULT;
@@ -32,12 +41,7 @@ void PageLoader::visit_paged_parts(Region region, const auto& visit) const {
   }
 }
 
-bool PageLoader::is_paged(Region region) const {
-  return std::ranges::any_of(paged_regions_, [region](const Region& paged) {
-    return paged.offset <= region.offset &&
-           region.offset + region.size <= paged.offset + paged.size;
-  });
-}
+bool PageLoader::is_paged(Region region) const { return is_within_any(paged_regions_, region); }
 
 bool PageLoader::is_resident(Region region) const {
   bool has_all_pages = true;
@@ -64,8 +68,24 @@ void PageLoader::submit_reads(std::span<const Region> regions) const {
   }
 }
 
+bool PageLoader::try_substitute_pages(Region region) const {
+  if (replaceable_regions_.empty()) return false;
+  const std::scoped_lock lock(substitution_mutex_);
+  const std::vector<Region> pages = find_unreadable_pages(region);
+  if (substituted_count_ + pages.size() > kMaxSubstitutedCount) return false;
+  for (const Region& page : pages) {
+    if (!is_within_any(replaceable_regions_, page) || !substitute_page(page)) return false;
+    ++substituted_count_;
+    spdlog::warn(
+        "cannot read the page at offset {}; its file gives EIO until the next start, or until it "
+        "is replaced",
+        to_integer(page.offset));
+  }
+  return true;
+}
+
 void PageLoader::populate_pages(Region region, std::span<std::byte> bytes, int advice) const {
-  if (try_populate_pages(bytes, advice)) return;
+  if (try_populate_pages(bytes, advice) || try_substitute_pages(region)) return;
   std::unique_lock lock(mutex_);
   failed_regions_.push_back(region);
   lock.unlock();
@@ -116,7 +136,7 @@ std::vector<Region> PageLoader::find_unreadable_pages(Region region) const {
   return pages;
 }
 
-Result<void> PageLoader::substitute_page(Region page) {
+Result<void> PageLoader::substitute_page(Region page) const {
   std::byte* const address = memory_.get_bytes(page).data();
   const std::scoped_lock lock(retention_mutex_);
   if (mmap(address, kPageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1,

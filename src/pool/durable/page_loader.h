@@ -29,6 +29,11 @@ class PageLoader {
         paged_regions_(std::move(paged_regions)),
         handle_failure_(std::move(handle_failure)) {}
 
+  // Hosts verify these bytes, and no replica could repair them. A few unreadable pages among them
+  // are therefore substituted, and do not count as a failure. Must precede every other call.
+  void set_replaceable_regions(std::vector<Region> regions) {
+    replaceable_regions_ = std::move(regions);
+  }
   // True if all of `region` is.
   bool is_paged(Region region) const;
   bool is_resident(Region region) const;
@@ -49,7 +54,7 @@ class PageLoader {
   // Reads `region`, and returns the pages whose reads fail. Does not call `handle_failure`.
   std::vector<Region> find_unreadable_pages(Region region) const;
   // Maps zeros over one such page, which then stays in memory. The file does not change.
-  Result<void> substitute_page(Region page);
+  Result<void> substitute_page(Region page) const;
 
  private:
   struct Request {
@@ -62,11 +67,16 @@ class PageLoader {
   void submit_reads(std::span<const Region> regions) const;
   // `advice` is MADV_POPULATE_READ or MADV_POPULATE_WRITE. `bytes` is a paged part of `region`.
   void populate_pages(Region region, std::span<std::byte> bytes, int advice) const;
+  bool try_substitute_pages(Region region) const;
   void run_reader(const std::stop_token& stop_token);
 
   const PoolMemory memory_;
   const std::vector<Region> paged_regions_;
   const std::function<void(const Error&)> handle_failure_;
+  std::vector<Region> replaceable_regions_;
+  // Keeps a second substitution of a page from discarding a store to it.
+  mutable std::mutex substitution_mutex_;
+  mutable size_t substituted_count_ = 0;
   mutable std::mutex retention_mutex_;
   // The start and the end of each range that release_pages() skips.
   mutable std::multimap<std::byte*, std::byte*> retained_ranges_;

@@ -91,8 +91,11 @@ Result<Word> load_valid_flag(const MappedPool& pool, uint64_t identity, const Wo
 }
 
 Result<void> check_pool_origin(const MappedPool& pool, uint64_t identity, const Word& reference) {
-  const uint64_t published_generation = TRY(find_published_generation(pool));
-  if (published_generation <= get_generation(TRY(load_valid_flag(pool, identity, reference)))) {
+  const PublishedGeneration published = TRY(find_published_generation(pool));
+  const Word flag = TRY(load_valid_flag(pool, identity, reference));
+  // A copy whose flag is clear has no store of the slot's process, so the slot can only be damaged.
+  if (published.generation <= get_generation(flag) &&
+      (!published.has_abandoned_slot || (flag.value & kInUse) == 0)) {
     return {};
   }
   return make_refusal(pool, "is a copy of a pool that was in use");
@@ -150,7 +153,12 @@ Result<std::shared_ptr<DirtyFlag>> DirtyFlag::acquire(const MappedPool& pool, bo
   const Word reference = TRY(pool.get_memory().load_word(kTrailerReferenceOffset));
   TRY(check_pool_origin(pool, identity, reference));
   auto flag = std::make_shared<DirtyFlag>(pool, std::move(file), identity, reference);
-  if (!flag->is_device()) flag->slot_ = TRY(ProcessSlot::acquire(pool));
+  if (!flag->is_device()) {
+    TRY(clear_abandoned_slots(pool, [&pool] {
+      return (pool.get_memory().load_word(kDirtyFlagOffset).value_or(Word{}).value & kInUse) == 0;
+    }));
+    flag->slot_ = TRY(ProcessSlot::acquire(pool));
+  }
   flag->is_exclusive_ = is_exclusive;
   TRY(flag->raise_generation());
   if (!is_exclusive) record_unreplicated_use(pool.get_memory());

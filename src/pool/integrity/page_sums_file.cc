@@ -109,7 +109,7 @@ Result<void> PageSumsFile::erase_unreadable_blocks(const MappedPool& replica) {
   return {};
 }
 
-Result<void> PageSumsFile::check_added_blocks(const MappedPool& replica) {
+Result<void> PageSumsFile::check_added_blocks(const MappedPool& replica, bool is_overwritten) {
   MemberLabel label;
   replica.get_memory().try_read(kMemberLabelOffset, get_writable_bytes(label));
   const uint64_t initial_size = label.get_file_size();
@@ -125,7 +125,7 @@ Result<void> PageSumsFile::check_added_blocks(const MappedPool& replica) {
     TRY(sums->read_bytes(0, get_writable_bytes(header)));
   // A new sums file may have no sums yet. The server then verifies the whole replica.
   if (header[kStartTime] == kAbsentStartTime) return {};
-  if (TRY(load_file_id(replica)) == header[kFileId] &&
+  if (!is_overwritten && TRY(load_file_id(replica)) == header[kFileId] &&
       has_matching_header(replica, header, TRY(get_side_file_path(replica, kStartSuffix)))) {
     return {};
   }

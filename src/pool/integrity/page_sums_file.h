@@ -26,9 +26,10 @@ class PageSumsFile {
   // Overwrites each block that gives EIO with zeros. The sums then no longer match the replica's
   // checksum, and are computed again.
   static Result<void> erase_unreadable_blocks(const MappedPool& replica);
-  // For a replica whose log has been replayed. If it has grown and counts as restored, reads the
-  // blocks after its trailer, and fails with EUCLEAN unless each has its expected sum.
-  static Result<void> check_added_blocks(const MappedPool& replica);
+  // For a replica whose log has been replayed. If it has grown, and counts as restored or
+  // `is_overwritten`, reads the blocks after its trailer, and fails with EUCLEAN unless each has
+  // its expected sum.
+  static Result<void> check_added_blocks(const MappedPool& replica, bool is_overwritten);
 
   PageSumsFile(const MappedPool& replica, std::span<uint64_t> mapping, std::string start_path,
                FileDescriptor file)

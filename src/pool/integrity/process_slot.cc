@@ -32,7 +32,8 @@ struct flock make_slot_lock(int16_t type, uint32_t index, uint64_t generation) {
           .l_pid = 0};
 }
 
-Result<uint64_t> find_slot_generation(const MappedPool& pool, uint32_t index) {
+// Empty for an abandoned slot.
+Result<std::optional<uint64_t>> find_slot_generation(const MappedPool& pool, uint32_t index) {
   while (true) {
     const uint32_t value = get_slot(pool, index);
     if ((value & FUTEX_TID_MASK) == 0) return 0;
@@ -42,7 +43,7 @@ Result<uint64_t> find_slot_generation(const MappedPool& pool, uint32_t index) {
     }
     if (lock.l_type != F_UNLCK) return static_cast<uint64_t>(lock.l_len - 1);
     // The holder may have ended between the load and the test.
-    if (get_slot(pool, index) == value) return UINT64_MAX;
+    if (get_slot(pool, index) == value) return std::nullopt;
   }
 }
 
@@ -113,12 +114,24 @@ Result<void> ProcessSlot::publish_generation(uint64_t generation) const {
   return make_system_error("cannot extend the lock of a process slot");
 }
 
-Result<uint64_t> find_published_generation(const MappedPool& pool) {
-  uint64_t generation = 0;
+Result<PublishedGeneration> find_published_generation(const MappedPool& pool) {
+  PublishedGeneration published;
   for (uint32_t index = 0; index < kProcessSlotCount; ++index) {
-    generation = std::max(generation, TRY(find_slot_generation(pool, index)));
+    const std::optional<uint64_t> generation = TRY(find_slot_generation(pool, index));
+    published.generation = std::max(published.generation, generation.value_or(0));
+    published.has_abandoned_slot |= !generation;
   }
-  return generation;
+  return published;
+}
+
+Result<void> clear_abandoned_slots(const MappedPool& pool, const std::function<bool()>& may_clear) {
+  for (uint32_t index = 0; index < kProcessSlotCount; ++index) {
+    if (TRY(find_slot_generation(pool, index))) continue;
+    const FileDescriptor file = TRY(pool.reopen_file());
+    struct flock lock = make_slot_lock(F_WRLCK, index, 0);
+    if (fcntl(file.get(), F_OFD_SETLK, &lock) == 0 && may_clear()) get_slot(pool, index) = 0;
+  }
+  return {};
 }
 
 void clear_process_slots(const MappedPool& pool) {

@@ -15,6 +15,7 @@
 
 #include <linux/futex.h>
 
+#include <functional>
 #include <thread>
 
 #include "pool/mapped/mapped_pool.h"
@@ -56,9 +57,14 @@ class ProcessSlot {
   std::jthread owner_thread_;
 };
 
-// Returns the highest generation that the holders of the occupied slots have published, or
-// UINT64_MAX if such a slot has no holder.
-Result<uint64_t> find_published_generation(const MappedPool& pool);
+struct PublishedGeneration {
+  uint64_t generation = 0;          // The highest of the holders of the occupied slots.
+  bool has_abandoned_slot = false;  // It is occupied, and has no holder.
+};
+
+Result<PublishedGeneration> find_published_generation(const MappedPool& pool);
+// Clears each abandoned slot if `may_clear`, which runs while no process can take that slot.
+Result<void> clear_abandoned_slots(const MappedPool& pool, const std::function<bool()>& may_clear);
 
 // No process may hold a slot.
 void clear_process_slots(const MappedPool& pool);

@@ -105,6 +105,8 @@ struct ReplicaStatusFields {
   uint64_t is_staging = 0;  // It is joining, and its file still has its earlier, complete content.
   // Its record is from the end of a move, and it serves once both backups have withdrawn (rule 8).
   uint64_t awaits_withdrawals = 0;
+  // The highest level that this server shares with each --arbiter, or 0 if one does not answer.
+  uint64_t arbiter_level = kMaxLevel;
 
   uint64_t get_allocated_size() const { return std::max(allocated_size, identity.file_size); }
   uint64_t get_required_size() const { return std::max(required_size, identity.file_size); }

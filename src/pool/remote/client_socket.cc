@@ -186,6 +186,7 @@ Result<ServerHello> ClientSocket::authenticate(const TokenKey& initial_key,
   }
   const TokenKey key = initial_key.get_current_key();
   const ClientHello client_hello = make_client_hello(key, TRY(challenge), identity, latest_point);
+  level_ = static_cast<uint32_t>(client_hello.version - kLowestProtocolVersion);
   ByteBuffer request;
   encode_message(FrameType::kClientHello, client_hello, request);
   const Frame reply = TRY(exchange_frames(request, kMaxHandshakeBodySize, stop_token));

@@ -42,6 +42,8 @@ class ClientSocket {
   // The numeric HOST:PORT.
   Result<std::string> get_peer_address() const;
   int get_descriptor() const { return socket_.get(); }
+  // After authenticate(): the highest level that both ends support.
+  uint32_t get_level() const { return level_; }
 
  private:
   ClientSocket(FileDescriptor socket, const SocketAddress& address,
@@ -52,6 +54,7 @@ class ClientSocket {
   SocketAddress address_;
   std::chrono::milliseconds timeout_;
   FrameAssembler assembler_;
+  uint32_t level_ = 0;
 };
 
 // Transfers on a blocking socket. receive_frame() discards the assembler's previous frame.

@@ -7,10 +7,12 @@
 
 namespace poolfs {
 
-// Both are null unless the server is durable. The simulator has no `loader`.
+// All are null unless the server is durable. The simulator has only a `log`.
 struct DiskContext {
   RedoLog* log = nullptr;
   PageLoader* loader = nullptr;
+  // Rises while any file of this process on the same device is stalled beyond its timeout.
+  std::atomic<uint64_t>* device_timeout_count = nullptr;
 };
 
 // If a function returns false, the waker runs when another call might not. After an error, close

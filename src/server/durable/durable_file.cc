@@ -1,6 +1,7 @@
 #include "server/durable/durable_file.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "common/bits.h"
 #include "pool/durable/log_file.h"
@@ -36,6 +37,15 @@ size_t count_existing_sums(const MappedPool& pool, std::span<const uint64_t> pag
                   ContentChecksum::compute_storage_size(pool.get_memory(), pool.get_size()));
 }
 
+Result<std::atomic<uint64_t>*> find_device_timeout_count(const MappedPool& pool) {
+  static std::mutex mutex;
+  static std::map<dev_t, std::atomic<uint64_t>> counts;
+  struct stat status {};
+  if (fstat(pool.get_file().get(), &status) != 0) return make_system_error(pool.get_location());
+  const std::scoped_lock lock(mutex);
+  return &counts[status.st_dev];
+}
+
 }  // namespace
 
 uint64_t compute_log_capacity(uint64_t file_size) {
@@ -45,7 +55,8 @@ uint64_t compute_log_capacity(uint64_t file_size) {
 
 Result<std::unique_ptr<DurableFile>> DurableFile::start(MappedPool& pool,
                                                         std::vector<Region> paged_regions,
-                                                        std::span<const uint64_t> page_sums) {
+                                                        std::span<const uint64_t> page_sums,
+                                                        std::vector<Region> replaceable_regions) {
   if (const Result<void> result = pool.acquire_exclusive_lock(); !result) {
     if (result.error().code != EBUSY) return tl::make_unexpected(result.error());
     return make_error(EBUSY,
@@ -62,6 +73,8 @@ Result<std::unique_ptr<DurableFile>> DurableFile::start(MappedPool& pool,
   TRY(pool.make_mapping_private(paged_regions, is_replica && !page_sums.empty()));
   auto file = std::make_unique<DurableFile>(pool, std::move(paged_regions), page_sums,
                                             std::move(files), capacity, TRY(make_log_check(pool)));
+  file->device_timeout_count_ = TRY(find_device_timeout_count(pool));
+  file->loader_.set_replaceable_regions(std::move(replaceable_regions));
   TRY(file->log_.attach_log());
   file->flusher_ = std::jthread(std::bind_front(&DurableFile::run_flusher, file.get()));
   file->checkpointer_ = std::jthread(std::bind_front(&DurableFile::run_checkpointer, file.get()));

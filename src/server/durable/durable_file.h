@@ -15,10 +15,12 @@ class DurableFile {
  public:
   // Locks `pool` exclusively, and replaces its mapping by a private one, in which only
   // `paged_regions` are read on demand. `page_sums` is the storage in a replica's sums file, and
-  // is otherwise empty. Fails like check_dirty_flag(), or with EBUSY.
+  // is otherwise empty. `replaceable_regions` is as in PageLoader. Fails like check_dirty_flag(),
+  // or with EBUSY.
   static Result<std::unique_ptr<DurableFile>> start(MappedPool& pool,
                                                     std::vector<Region> paged_regions,
-                                                    std::span<const uint64_t> page_sums = {});
+                                                    std::span<const uint64_t> page_sums = {},
+                                                    std::vector<Region> replaceable_regions = {});
 
   DurableFile(const MappedPool& pool, std::vector<Region> paged_regions,
               std::span<const uint64_t> page_sums, DurableFiles files, uint64_t capacity,
@@ -28,7 +30,7 @@ class DurableFile {
   // Leaves a file that needs no log, unless the disk has failed.
   ~DurableFile();
 
-  DiskContext get_context() { return {&log_, &loader_}; }
+  DiskContext get_context() { return {&log_, &loader_, device_timeout_count_}; }
   // In place of the argument of start().
   std::span<uint64_t> get_page_sums() { return page_sums_.get_values(); }
 
@@ -49,6 +51,7 @@ class DurableFile {
   void run_checkpointer(const std::stop_token& stop_token);
 
   const std::string location_;
+  std::atomic<uint64_t>* device_timeout_count_ = nullptr;
   ZeroedArray page_sums_;
   Signal flush_signal_;
   Signal checkpoint_signal_;

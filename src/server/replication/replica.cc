@@ -283,6 +283,7 @@ Result<ByteBuffer> Replica::handle_status_request(const Frame& frame) {
   status.request_id = request.request_id;
   status.poller_count = environment_.count_pollers();
   status.descriptor_budget = options_.descriptor_budget;
+  status.arbiter_level = environment_.get_arbiter_level();
   return encode_status(status);
 }
 

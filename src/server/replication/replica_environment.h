@@ -67,6 +67,8 @@ class ReplicaEnvironment {
   virtual std::vector<std::string> list_arbiters() = 0;
   // As ReplicaStatusFields::poller_count.
   virtual uint64_t count_pollers() = 0;
+  // As ReplicaStatusFields::arbiter_level.
+  virtual uint64_t get_arbiter_level() { return kMaxLevel; }
   // A request and its reply may be lost, delayed, reordered or duplicated.
   virtual void send_request(const std::string& address, ByteBuffer request) = 0;
   virtual std::unique_ptr<LogStream> open_log(const std::string& address, uint64_t log_id) = 0;

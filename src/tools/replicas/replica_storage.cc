@@ -180,6 +180,12 @@ Result<std::optional<std::vector<Region>>> list_paged_regions(MappedPool& pool) 
   return regions;
 }
 
+Result<std::vector<Region>> list_host_verified_regions(MappedPool& pool) {
+  const Superblock superblock = copy_superblock(pool);
+  if (!decode_superblock(pool, superblock)) return std::vector<Region>();
+  return list_host_verified_regions(superblock);
+}
+
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {
   const std::shared_ptr<MappedPool> pool = TRY(map_existing_file(path));
   StoredReplica replica;

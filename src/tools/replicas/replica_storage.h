@@ -18,6 +18,9 @@ MemberIdentity make_member_identity(const Superblock& superblock, uint64_t file_
 // For ServerOptions. Empty unless the file is on a disk, and has a valid superblock.
 Result<std::optional<std::vector<Region>>> list_paged_regions(MappedPool& pool);
 
+// The bytes for which hosts have checksums. Empty unless the file has a valid superblock.
+Result<std::vector<Region>> list_host_verified_regions(MappedPool& pool);
+
 // Only replays the log of a durable server. A file that has no bytes, or starts with zeros, counts
 // as absent.
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path);

@@ -1,7 +1,7 @@
 """`poolfs upgrade --activate` must refuse while any server has an earlier level (UPG3).
 
-Case 1 names the pool by its file while a server of level 0 serves that file. Case 2 has a pair
-whose `poolfs arbiter` has level 0. In the control, those servers run the program under test.
+Case 1 names the pool by its file while a server of that level serves that file. Case 2 has a pair
+whose `poolfs arbiter` has that level. In the control, those servers run the program under test.
 Needs PREVIOUS_POOLFS.
 """
 import subprocess
@@ -37,7 +37,7 @@ def test(farm, is_control):
     results = {"the file's server": activate_by_file(farm), "the arbiter": activate_pair(farm)}
     if is_control:
         return None if results["the arbiter"] else "the activation refuses an upgraded pair"
-    return [f"level 1 was activated while {name} had level 0" for name in results if results[name]]
+    return [f"the activation ignores the level of {name}" for name in results if results[name]]
 
 
 run_test(test)

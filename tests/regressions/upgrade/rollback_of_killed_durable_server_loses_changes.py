@@ -1,9 +1,10 @@
 """Until the activation, a machine can return to the earlier release, and keeps its pool (UPG2, P1).
 
-A pool of level 0 is on a disk. Its upgraded server is killed, and the earlier release takes over.
-If that refuses the file, the script follows the remedy that it prints. In the control, the earlier
-release has served the pool throughout. Needs PREVIOUS_POOLFS, and /tmp on a disk.
+A pool of the earlier level is on a disk. Its upgraded server is killed, and the earlier release
+takes over. If that refuses the file, the script follows the remedy that it prints. In the control,
+the earlier release has served the pool throughout. Needs PREVIOUS_POOLFS, and /tmp on a disk.
 """
+import json
 import os
 import shutil
 import signal
@@ -34,6 +35,8 @@ def roll_back(farm, pool_path, is_control):
     farm.get_pool_path = lambda node: pool_path
     farm.url = "tcp://" + farm.get_endpoint("server")
     run_checked(previous_binary, "mkfs", pool_path, "--size", "64M")
+    status = subprocess.check_output([previous_binary, "status", "--json", pool_path], timeout=40)
+    initial_level = json.loads(status)["active_level"]
     if not try_start_server(farm, previous_binary if is_control else farm.binary):
         raise SetupError("the server has not started: " + farm.read_log("server"))
     farm.create_tree()
@@ -42,17 +45,17 @@ def roll_back(farm, pool_path, is_control):
         raise SetupError("a PUT has failed")
     farm.daemons["writer"].terminate()
     farm.daemons["writer"].wait(30)
-    if farm.get_status()["active_level"] != 0:
-        raise SetupError("the pool does not have level 0")
+    if farm.get_status()["active_level"] != initial_level:
+        raise SetupError(f"the pool does not have level {initial_level}")
     farm.stop_server("server", signal.SIGKILL)
 
     if not try_start_server(farm, previous_binary):
         print(refusal := farm.read_log("server", 1))
         if "fsck --accept" not in refusal:
-            return "the earlier release refuses a pool of level 0"
+            return "the earlier release refuses a pool of its level"
         subprocess.run([previous_binary, "fsck", "--accept", pool_path], timeout=40)
         if not try_start_server(farm, previous_binary):
-            return "the earlier release refuses a pool of level 0, also after its remedy"
+            return "the earlier release refuses a pool of its level, also after its remedy"
     farm.start_gateway("reader")
     lost_paths = [p for p in PATHS if farm.send_request("reader", "GET", p)[1] != make_content(p)]
     return lost_paths and f"{len(lost_paths)} of {len(PATHS)} confirmed objects are lost"

@@ -35,6 +35,8 @@ class ControlClient {
   }
   // Of the latest connection.
   const std::string& get_numeric_address() const { return numeric_address_; }
+  // Of the open connection, or 0.
+  uint32_t get_level() const { return socket_ ? socket_->get_level() : 0; }
   // Of the latest request that was sent, until its reply or its failure. Excludes the handshake.
   std::chrono::steady_clock::duration get_latest_wait_time() const { return wait_time_; }
   // Also has the addresses that arrived before a failure of the connection.

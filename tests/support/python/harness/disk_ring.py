@@ -17,6 +17,8 @@ from harness.volatile_disk import VolatileDisk
 INITIAL_MACHINE_COUNT = 3
 BLOCK_SIZE = 4096
 FIBMAP = 1
+LOG_RING_OFFSET = 2 * BLOCK_SIZE
+GROUP_HEADER = struct.Struct("<8xQQ")  # The position and the size follow the checksum.
 
 
 class DiskRing:
@@ -33,13 +35,15 @@ class DiskRing:
         self.server_options = ["--size", pool_size, "--partitions", str(partition_count),
                                "--max-hosts", "8", "--temporary", *server_options]
         self.servers, self.daemons, self.contents = {}, [], {}
+        self.command_prefix = []  # Of start_process().
 
     def get_path(self, index, name="pool"):
         return f"{self.disks[index].directory}/{name}"
 
     def start_process(self, name, *arguments):
         with open(f"{self.directory}/{name}.log", "a") as log:
-            return subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
+            return subprocess.Popen([*self.command_prefix, self.binary, *arguments], stdout=log,
+                                    stderr=log)
 
     def read_log(self, name):
         with open(f"{self.directory}/{name}.log") as log:
@@ -175,6 +179,15 @@ class DiskRing:
                 name = names[image[offset:offset + 64]]
                 image[offset:offset + 8] = b"damaged!"
         return name
+
+    def find_last_group(self, index):
+        """Returns the offset of the last group with an entry, in a log that has not wrapped."""
+        with open(self.get_path(index, ".pool.log"), "rb") as log:
+            ring = log.read()[LOG_RING_OFFSET:]
+        groups = ((*GROUP_HEADER.unpack_from(ring, offset), offset)
+                  for offset in range(0, len(ring), BLOCK_SIZE))
+        return LOG_RING_OFFSET + max(offset for position, size, offset in groups
+                                     if position == offset and size > GROUP_HEADER.size)
 
     def make_block_unreadable(self, index, name, offset):
         """The block of a stopped server's file gives EIO until it is written."""
