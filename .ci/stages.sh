@@ -99,7 +99,13 @@ print_stage_tests() {
     # Serial like the other histories.
     upgrade)
       print_script_test upgrade/history 1 2000 tests/history/run-upgrade build/release/poolfs
-      echo 'set_tests_properties(upgrade/history PROPERTIES RUN_SERIAL ON)'
+      print_script_test upgrade/durable-history 1 2000 tests/durability/on-disk \
+        tests/history/run-upgrade build/release/poolfs --storage=durable
+      echo 'set_tests_properties(upgrade/history upgrade/durable-history PROPERTIES RUN_SERIAL ON)'
+      for name in upgrade/{rollback_of_killed_durable_server_loses_changes,activation_misses_server_of_earlier_level}; do
+        print_script_test "$name" 1 10 env "PREVIOUS_POOLFS=$(tests/history/build-previous)" \
+          tests/regressions/run build/release/poolfs "$name"
+      done
       ;;
     # Three guests with two CPUs each, on the host's clock.
     main-job)

@@ -43,6 +43,7 @@ for option, default in dict(
     machines=3,
     spare_machines=0,  # The run adds these to the pool, and removes as many, again and again.
     previous="",  # The binary of the previous release, from which the run upgrades.
+    storage="memory",  # With "durable", tests/durability/on-disk has put a disk at /dev/shm.
     owners=0,
     observers=0,
     catalogs=0,
@@ -477,6 +478,11 @@ def upgrade_pool():
     def activate_level():
         return run_command(POOLFS, "upgrade", url, "--activate", *token, check=False)
 
+    def has_expected_storage():
+        result = run_command(POOLFS, "status", url, "--json", *token, check=False)
+        return json.loads(result.stdout or "{}").get("storage") == options.storage
+
+    repeat_until(has_expected_storage, f"a status with the storage {options.storage}")
     install_release(POOLFS)
     install_release(options.previous)
     assert activate_level().returncode == 1, "the activation ignores the previous release"
@@ -543,7 +549,7 @@ signal.signal(
 )  # A client inherits this until it has installed its handler.
 os.makedirs(OUTPUT)
 run_command("ip", "link", "set", "lo", "up")
-for directory in ("/dev/shm", "/var/lib"):
+for directory in ["/var/lib"] + ["/dev/shm"] * (options.storage == "memory"):
     run_command("mount", "-t", "tmpfs", "record", directory)
 mounts, client_ids = [f"{WORK}/mount{index}" for index in range(options.hosts)], iter(
     range(1, 10**5)
