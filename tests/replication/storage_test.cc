@@ -9,8 +9,8 @@
 #include "pool/durable/log_file.h"
 #include "pool/integrity/dirty_flag.h"
 #include "pool/integrity/page_sums_file.h"
-#include "support/result_assertions.h"
 #include "support/paths.h"
+#include "support/result_assertions.h"
 
 namespace poolfs::test {
 namespace {

@@ -66,7 +66,8 @@ Result<void> RedoLog::check_memory() const {
 
 // Includes the commit mark of the open group, so that no flush raises the result.
 uint64_t RedoLog::get_used_size() const {
-  const uint64_t open_size = open_size_ == 0 ? 0 : round_up(open_size_, kLogBlockSize) + kLogBlockSize;
+  const uint64_t open_size =
+      open_size_ == 0 ? 0 : round_up(open_size_, kLogBlockSize) + kLogBlockSize;
   return open_position_ + open_size - tail_;
 }
 

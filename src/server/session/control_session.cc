@@ -50,7 +50,8 @@ Result<bool> ControlSession::prepare_request(const Frame& request) {
   if (!disk_gate_ || replica_ == nullptr || request.type != FrameType::kScrubRequest) return true;
   const Region segment = TRY(replica_->get_scrub_segment(request));
   for (; loaded_size_ < segment.size; loaded_size_ += kScrubReadSize) {
-    const Region part{segment.offset + loaded_size_, std::min(kScrubReadSize, segment.size - loaded_size_)};
+    const Region part{segment.offset + loaded_size_,
+                      std::min(kScrubReadSize, segment.size - loaded_size_)};
     const auto list_regions = [part] { return AccessedRegions{.read_regions = {part}}; };
     if (!TRY(disk_gate_->prepare_access(false, list_regions))) return false;
   }
