@@ -142,6 +142,14 @@ bool is_thread_creating_name(uint32_t thread_id, std::string_view name) {
   return classify_system_call(thread_id, is_creating).value_or(false);
 }
 
+bool is_thread_linking_name(uint32_t thread_id, std::string_view name) {
+  const auto is_linking = [=, name = std::string(name)](const SystemCall& call) {
+    return (call.number == SYS_link || call.number == SYS_linkat) &&
+           has_last_name(thread_id, call, call.number == SYS_link ? 0 : 1, name).value_or(false);
+  };
+  return classify_system_call(thread_id, is_linking).value_or(false);
+}
+
 std::optional<bool> is_thread_revalidating(uint32_t thread_id) {
   if (!can_read_kernel_stacks()) return std::nullopt;
   return classify_system_call(thread_id, [=](const SystemCall&) -> std::optional<bool> {

@@ -23,6 +23,8 @@ std::optional<std::string> read_call_signature(uint32_t thread_id);
 // True if mkdir(), mknod(), symlink() or link() is to create `name`, and is not known to revalidate
 // an entry of the kernel. False if the daemon cannot tell.
 bool is_thread_creating_name(uint32_t thread_id, std::string_view name);
+// True if `name` is the last name of a link()'s source. False if the daemon cannot tell.
+bool is_thread_linking_name(uint32_t thread_id, std::string_view name);
 // True for a LOOKUP that revalidates an entry of the kernel. Empty without its kernel stack.
 std::optional<bool> is_thread_revalidating(uint32_t thread_id);
 // These are true for the LOOKUP of a name that is not the last of its path. False if the daemon

@@ -165,6 +165,8 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply make_node(const RequestContext& context);
   Reply make_symlink(const RequestContext& context);
   Reply link_inode(const RequestContext& context);
+  Reply link_replaced_file(const RequestContext& context, uint64_t source_id, const BindingKey& key,
+                           Error error);
   Reply remove_entry(const RequestContext& context);
   void record_link_removal(const RequestContext& context, const BindingKey& key);
   std::vector<InodeNumber> take_found_directories(const RequestContext& context,

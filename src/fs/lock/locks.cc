@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/file_mode.h"
+#include "common/thread/abortable_wait.h"
 #include "format/clock_words.h"
 #include "fs/lock/lock_queue.h"
 #include "fs/lock/lock_set.h"
@@ -18,27 +19,58 @@ namespace {
 // Bounds the wait for the host of a closed handle to release its locks.
 constexpr std::chrono::seconds kReleaseTimeout{2};
 
-// Several heartbeats, and less than the time for which a mount repeats a start after ETXTBSY.
-constexpr std::chrono::nanoseconds kWriterHeartbeatTimeout = std::chrono::milliseconds(1500);
+// A heartbeat has stopped once this many loads, each after a sleep, have found it unchanged. A slow
+// reply counts like any other, since the server's outage stops the heartbeat too.
+constexpr int kHeartbeatPollCount = 15;
+constexpr std::chrono::milliseconds kHeartbeatPollInterval{100};
+// Only saves the polls for a host that is evidently running.
+constexpr std::chrono::nanoseconds kMinPolledHeartbeatAge = 2 * kTickInterval;
+
+Result<Word> load_heartbeat(ReconnectingConnection& connection, HostIndex host) {
+  Word heartbeat;
+  auto load =
+      PoolOperation::make_load(connection.get_layout().get_heartbeat(host), {&heartbeat, 1});
+  TRY(connection.execute_reads({&load, 1}));
+  return heartbeat;
+}
+
+// Returns true if the heartbeat of `host` has stopped, and records that.
+Result<bool> poll_heartbeat(Volume& volume, const Caller& caller, HostIndex host) {
+  std::optional<Word> first_heartbeat;
+  for (int count = 0; count <= kHeartbeatPollCount; ++count) {
+    if (count > 0) volume.get_environment().sleep_for(kHeartbeatPollInterval);
+    if (is_stopped_or_aborted(caller.stop_token)) return false;
+    const Word heartbeat =
+        TRY(volume.run_with_connection(caller.stop_token, [&](ReconnectingConnection& connection) {
+          return load_heartbeat(connection, host);
+        }));
+    if (heartbeat != first_heartbeat.value_or(heartbeat)) return false;
+    first_heartbeat = heartbeat;
+  }
+  volume.get_stopped_heartbeats().add_heartbeat(host, *first_heartbeat);
+  return true;
+}
 
 // A stopped host cannot remove a writer's mark whose handle it has closed, or whose file another
 // host has written since. If its handle is still open, check_program_change() protects the program.
-Result<bool> is_obsolete_writer_mark(Context& context, const LockEntry& lock) {
+// Sets `late_host` if poll_heartbeat() may change the result.
+Result<bool> is_obsolete_writer_mark(Context& context, const LockEntry& lock,
+                                     std::optional<HostIndex>& late_host) {
   if (lock.kind != LockKind::kWriter || lock.close_sequence == 0) return false;
-  // An outage of the server stops every host's heartbeat.
-  if (context.volume.get_membership().get_heartbeat_duration() <= kWriterHeartbeatTimeout)
-    return false;
   const Timestamp time = context.get_time();
-  const std::vector<Word> heartbeats = TRY(load_heartbeats(context.txn.get_connection()));
-  return time - Heartbeat::decode(heartbeats[static_cast<size_t>(lock.host)]).pool_time >
-         kWriterHeartbeatTimeout.count();
+  const Word heartbeat = TRY(load_heartbeat(context.txn.get_connection(), lock.host));
+  if (context.volume.get_stopped_heartbeats().has_heartbeat(lock.host, heartbeat)) return true;
+  if (time - Heartbeat::decode(heartbeat).pool_time > kMinPolledHeartbeatAge.count())
+    late_host = lock.host;
+  return false;
 }
 
-Result<void> check_no_foreign_mark(Context& context, const LockSet& set, LockKind kind) {
+Result<void> check_no_foreign_mark(Context& context, const LockSet& set, LockKind kind,
+                                   std::optional<HostIndex>* late_host = nullptr) {
   for (const LockEntry& lock : set.locks) {
     if (lock.kind != kind || lock.incarnation == get_incarnation(context)) continue;
     if (TRY(load_owner_state(context, set, lock)) == HostState::kLive &&
-        !TRY(is_obsolete_writer_mark(context, lock))) {
+        (late_host == nullptr || !TRY(is_obsolete_writer_mark(context, lock, *late_host)))) {
       return make_error(ETXTBSY, "host {} is {} the file", static_cast<uint32_t>(lock.host),
                         kind == LockKind::kExecution ? "running" : "writing");
     }
@@ -48,12 +80,13 @@ Result<void> check_no_foreign_mark(Context& context, const LockSet& set, LockKin
 
 // Returns the conflict that kept the lock from being set, if there is one.
 Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
-                                              const FileLock& lock, LockKind kind) {
+                                              const FileLock& lock, LockKind kind,
+                                              std::optional<HostIndex>* late_host = nullptr) {
   LockSet set = TRY(load_locks(context, file.get_inode_number()));
   if (lock.type != LockType::kUnlock) TRY(check_not_broken(context, file, set));
   if (kind == LockKind::kWriter) TRY(check_no_foreign_mark(context, set, LockKind::kExecution));
   if (kind == LockKind::kExecution && !file.attributes.is_immutable) {
-    TRY(check_no_foreign_mark(context, set, LockKind::kWriter));
+    TRY(check_no_foreign_mark(context, set, LockKind::kWriter, late_host));
   }
   const LockEntry request = make_lock_entry(context, file, lock, kind);
   if (const auto conflict = TRY(find_live_conflict(context, set, set.locks, request)))
@@ -104,9 +137,10 @@ Result<void> complete_release(Volume& volume, const Caller& caller, Error error,
 }
 
 Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& caller,
-                                                  const FileLock& lock, LockKind kind) {
+                                                  const FileLock& lock, LockKind kind,
+                                                  std::optional<HostIndex>* late_host = nullptr) {
   auto conflict = file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
-    return try_set_lock(context, file, lock, kind);
+    return try_set_lock(context, file, lock, kind, late_host);
   });
   if (!conflict && lock.type == LockType::kUnlock) {
     const std::string description =
@@ -122,8 +156,14 @@ Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& 
 
 Result<void> set_mark(OpenFile& file, const Caller& caller, LockKind kind) {
   const FileLock mark{.type = LockType::kShared, .owner = reinterpret_cast<uintptr_t>(&file)};
-  TRY(run_lock_request(file, caller, mark, kind));
-  return {};
+  while (true) {
+    std::optional<HostIndex> late_host;
+    const auto result = run_lock_request(file, caller, mark, kind, &late_host);
+    if (result || result.error().code != ETXTBSY || !late_host ||
+        !TRY(poll_heartbeat(file.volume, caller, *late_host))) {
+      return result.map([](const auto&) {});
+    }
+  }
 }
 
 bool is_held_mapping_lock(const LockEntry& lock) {

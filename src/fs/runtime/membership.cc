@@ -133,8 +133,6 @@ Result<void> Membership::send_heartbeat(const std::stop_token& stop_token,
   connection.exchange_stop_token(&stop_token);
   const std::chrono::nanoseconds start_time = get_environment().get_monotonic_time();
   auto result = incarnation.heartbeat_sender.send_heartbeat(hazards_, time_exchange, summary);
-  if (result && get_heartbeat_age() > kMaxHeartbeatGap)
-    first_heartbeat_time_ = get_environment().get_monotonic_time();
   if (result) heartbeat_time_ = start_time;
   if (result && incarnation.heartbeat_sender.take_expiry()) {
     spdlog::warn("this host had expired, and is live again");

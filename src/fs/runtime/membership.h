@@ -71,11 +71,6 @@ class Membership {
   std::chrono::nanoseconds get_heartbeat_age() const {
     return get_environment().get_monotonic_time() - heartbeat_time_.load();
   }
-  // For how long this host's heartbeats have succeeded without a gap of a second.
-  std::chrono::nanoseconds get_heartbeat_duration() const {
-    if (get_heartbeat_age() > kMaxHeartbeatGap) return {};
-    return get_environment().get_monotonic_time() - first_heartbeat_time_.load();
-  }
   // Set after an expiry or a fence, during which reclaimers ignore this host's hazard slots. The
   // reclaimer thread then protects the open inodes again.
   std::atomic<bool>& get_unprotected_flag() { return are_open_inodes_unprotected_; }
@@ -90,8 +85,6 @@ class Membership {
   void leave(const std::function<Result<void>()>& finish_work);
 
  private:
-  static constexpr std::chrono::seconds kMaxHeartbeatGap{1};
-
   struct Incarnation {
     Incarnation(std::unique_ptr<Host> joined_host, PoolClock& clock)
         : host(std::move(joined_host)), heartbeat_sender(*host, clock) {}
@@ -121,7 +114,6 @@ class Membership {
   std::atomic<bool> is_leaving_ = false;
   std::atomic<bool> are_open_inodes_unprotected_ = false;
   std::atomic<std::chrono::nanoseconds> heartbeat_time_{};
-  std::atomic<std::chrono::nanoseconds> first_heartbeat_time_{};  // Since the latest gap.
   std::jthread leave_timer_;
 };
 

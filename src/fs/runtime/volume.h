@@ -14,6 +14,7 @@
 #include "fs/state/pending_accesses.h"
 #include "fs/state/read_ahead.h"
 #include "fs/state/shard_states.h"
+#include "fs/state/stopped_heartbeats.h"
 #include "fs/state/traffic_recorder.h"
 #include "fs/state/tree_counters.h"
 #include "fs/state/unpin_counter.h"
@@ -95,6 +96,7 @@ class Volume {
   ShardState& get_shard_state(uint32_t line) { return shard_states_.get_state(line); }
   DistributedDirectories& get_distributed_directories() { return distributed_directories_; }
   SnapshotCache& get_snapshot_cache() { return services_.get_snapshot_cache(); }
+  StoppedHeartbeats& get_stopped_heartbeats() { return stopped_heartbeats_; }
   TreeCounters& get_tree_counters() { return tree_counters_; }
   TrafficRecorder& get_traffic_recorder() { return traffic_recorder_; }
   bool has_budgets() const { return has_budgets_; }
@@ -202,6 +204,7 @@ class Volume {
   DistributedDirectories distributed_directories_;
   UnpinCounter unpin_counter_;
   TreeCounters tree_counters_;
+  StoppedHeartbeats stopped_heartbeats_;
   TrafficRecorder traffic_recorder_;
   std::atomic<bool> has_budgets_ = false;
   std::atomic<bool> block_transfer_lock_ = false;

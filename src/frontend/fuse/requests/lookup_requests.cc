@@ -227,6 +227,7 @@ DentryMirror::Binding PoolHandler::bind_node(const RequestContext& context, cons
   threads_.access_record(thread_id, [&](ThreadRecord& record) {
     record.record_lookup(key, attributes.inode, binding.node_id);
     record.owner = attributes.uid;
+    if (S_ISREG(attributes.mode)) record.latest_file = record.latest;
     if (S_ISDIR(attributes.mode) && !attributes.is_sealed && thread_id != kAnonymousThreadId) {
       record.replied_directory_id = binding.node_id;
       record.is_reply_move = binding.is_move;

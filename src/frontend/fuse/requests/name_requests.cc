@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "frontend/caller/path_inspection.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/requests/reply_encoding.h"
 
@@ -68,9 +69,42 @@ Reply PoolHandler::link_inode(const RequestContext& context) {
     return file_system_.link(context.caller, nodes_.get_info(source_id).inode, context.node.inode,
                              key.name);
   };
-  const Attributes attributes =
-      TRY(file ? file_cache_.run_forced_change(*file, context.request, false, link) : link());
-  return reply_with_entry(context, key, attributes);
+  const Result<Attributes> attributes =
+      file ? file_cache_.run_forced_change(*file, context.request, false, link) : link();
+  if (!attributes) return link_replaced_file(context, source_id, key, attributes.error());
+  return reply_with_entry(context, key, *attributes);
+}
+
+// Another host may have replaced the source since its LOOKUP, and the kernel does not repeat a call
+// after ENOENT. `error` is that of the node `source_id`.
+Reply PoolHandler::link_replaced_file(const RequestContext& context, uint64_t source_id,
+                                      const BindingKey& key, Error error) {
+  const auto is_removed = [&] { return error.code == ENOENT || error.code == ESTALE; };
+  const uint32_t thread_id = context.request.header.pid;
+  FoundName source = threads_.access_record(
+      thread_id, [](const ThreadRecord& record) { return record.latest_file; });
+  if (!is_removed() || source.node_id != source_id ||
+      !is_thread_linking_name(thread_id, source.name))
+    return tl::make_unexpected(std::move(error));
+  const Caller root{.stop_token = context.caller.stop_token};
+  while (is_removed()) {
+    const Attributes current =
+        TRY(file_system_.lookup(root, nodes_.get_info(source.parent_id).inode, source.name));
+    if (current.inode == std::exchange(source.inode, current.inode)) break;
+    // The kernel must follow a symbolic link, and checks the type of the reply.
+    if (!S_ISREG(current.mode)) return make_error(ESTALE);
+    TRY(save_published_file(context, current.inode,
+                            nodes_.find_file(nodes_.choose_file_id(current)).get()));
+    const Result<Attributes> attributes =
+        file_system_.link(context.caller, current.inode, context.node.inode, key.name);
+    if (attributes) {
+      // The NodeTable lacks this node, so the next use of the name looks the file up.
+      directories_.unbind_name(key);
+      return context.request.write_reply(encode_entry(nodes_.generate_alias_id(), *attributes));
+    }
+    error = attributes.error();
+  }
+  return tl::make_unexpected(std::move(error));
 }
 
 // The kernel decrements its link count after the reply, even if another reply has given it the new

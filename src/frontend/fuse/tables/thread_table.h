@@ -95,6 +95,7 @@ struct ThreadRecord {
 
   FoundName latest;
   FoundName previous;
+  FoundName latest_file;  // A link() looks up the directories of its target after its source.
   uint64_t node_id = 0;
   uint32_t owner = 0;
   uint64_t lookup_parent_id = 0;  // Of the latest LOOKUP, even if that failed.

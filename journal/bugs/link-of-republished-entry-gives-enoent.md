@@ -1,0 +1,16 @@
+# `link` gave ENOENT for a name that always existed
+
+**Who found it.** Independent testing of build work through mounts.
+
+**How it showed.** Two hosts kept publishing one entry by `rename`, and a third linked it into a build directory. 277 calls gave ENOENT in 12 s.
+
+**Cause.** The file lost its name between the LOOKUP and the LINK, which names only the inode. tmpfs has that race too, but here it lasts several round trips.
+
+**Fix.** After that error, the daemon looks the thread's source name up again, and links the file that has it now. It first checks that the thread's system call has that name as its source, since `linkat` of a descriptor must fail for a removed file.
+The reply has a node that the daemon does not know, so the kernel looks the new name up at its next use. That keeps the reply out of the protocol for cached sizes.
+
+**Rejected.** ESTALE makes the kernel repeat the call only once, and half of the attempts lose the race.
+
+**What remains.** A caller that the daemon may not trace still gets ENOENT. With `--allow-other`, the kernel itself can refuse an inode whose link count a GETATTR has just set to 0. Neither was run.
+
+**Test.** `tests/regressions/use/link_of_republished_entry_gives_enoent.py`: 0 errors in 552 calls.
