@@ -5,6 +5,7 @@
 
 #include "common/bits.h"
 #include "common/thread/interruptible_sleep.h"
+#include "server/durable/image_scrub.h"
 
 namespace poolfs {
 namespace {
@@ -373,13 +374,22 @@ void ReplicaDriver::wake_released_sessions() {
   }
 }
 
-Result<ScrubReply> ReplicaDriver::scrub_region(Region region, ScrubMode mode) {
-  const PageLoader* const loader = configuration_.disk.loader;
-  for (uint64_t size = 0; loader != nullptr && size < region.size; size += kScrubReadSize)
-    loader->load_regions({{{region.offset + size, std::min(kScrubReadSize, region.size - size)}}});
+Result<ScrubReply> ReplicaDriver::scrub_region(Region region, ScrubMode mode,
+                                               std::span<const Region> image_pages) {
   const PageIndexes suspect_pages = replica_.find_suspect_pages(region);
   const Lock lock(*this);
-  return replica_.scrub_pages(suspect_pages, mode);
+  ScrubReply reply = TRY(replica_.scrub_pages(suspect_pages, mode));
+  for (const Region& page : image_pages) {
+    // Otherwise the memory is damaged, and its repair rewrites the page. The header is always
+    // suspect.
+    if (page.offset != PoolOffset{} && !replica_.find_suspect_pages(page).empty()) continue;
+    ++reply.damaged_page_count;
+    if (mode == ScrubMode::kCount) continue;
+    const LoggedChange change(configuration_.disk.log, page);
+    report_event(fmt::format("rewrites the page at offset {}, which is damaged on its disk",
+                             to_integer(page.offset)));
+  }
+  return reply;
 }
 
 // The first pass begins after one period, since the start has verified every page that is not
@@ -394,8 +404,13 @@ void ReplicaDriver::run_scrubber(const std::stop_token& stop_token) {
   do {
     segment_count = divide_up(replica_.load_required_size(), kScrubSegmentSize);
     // These fail only for a file that was overwritten.
-    if (const Result<Region> segment = replica_.get_scrub_segment(step++ % segment_count))
-      std::ignore = scrub_region(*segment, ScrubMode::kRepair);
+    const Result<Region> segment = replica_.get_scrub_segment(step++ % segment_count);
+    if (!segment) continue;
+    std::vector<Region> image_pages;
+    for (uint64_t index = 0;
+         configuration_.disk.loader != nullptr && index < count_scrubbed_parts(*segment); ++index)
+      read_scrubbed_part(configuration_.disk, *segment, index, image_pages);
+    std::ignore = scrub_region(*segment, ScrubMode::kRepair, image_pages);
   } while (sleep_unless_stopped(
       std::max<std::chrono::milliseconds>(period / segment_count, std::chrono::milliseconds(1)),
       stop_token));
@@ -406,12 +421,15 @@ Result<Region> ReplicaDriver::get_scrub_segment(const Frame& request) const {
       TRY(decode_message<ScrubRequest>(request.type, request)).segment_index);
 }
 
+Result<ByteBuffer> ReplicaDriver::handle_scrub_request(const Frame& request,
+                                                       std::span<const Region> image_pages) {
+  const ScrubMode mode = TRY(decode_message<ScrubRequest>(request.type, request)).mode;
+  const Region segment = TRY(get_scrub_segment(request));
+  return make_frame(FrameType::kScrubReply, TRY(scrub_region(segment, mode, image_pages)));
+}
+
 Result<ByteBuffer> ReplicaDriver::handle_request(const Frame& request) {
-  if (request.type == FrameType::kScrubRequest) {
-    const ScrubMode mode = TRY(decode_message<ScrubRequest>(request.type, request)).mode;
-    const Region segment = TRY(get_scrub_segment(request));
-    return make_frame(FrameType::kScrubReply, TRY(scrub_region(segment, mode)));
-  }
+  if (request.type == FrameType::kScrubRequest) return handle_scrub_request(request);
   if (request.type == FrameType::kBackupQuery) return replica_.answer_backup_query(request);
   const Lock lock(*this);
   return replica_.handle_request(request);

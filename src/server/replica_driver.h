@@ -15,8 +15,6 @@
 namespace poolfs {
 
 inline constexpr std::chrono::milliseconds kTickPeriod{25};
-// A scrub reads this much at once, since a flush of the log waits behind the drive's queued reads.
-inline constexpr uint64_t kScrubReadSize = uint64_t{512} << 10;
 
 struct ReplicaConfiguration {
   std::string name;  // For the log.
@@ -79,8 +77,10 @@ class ReplicaDriver : private ReplicaEnvironment {
 
   // For control sessions.
   Result<ByteBuffer> handle_request(const Frame& request);
-  // The bytes that handle_request() reads for a kScrubRequest.
   Result<Region> get_scrub_segment(const Frame& request) const;
+  // For a durable server, after read_scrubbed_part() has found `image_pages` in that segment.
+  Result<ByteBuffer> handle_scrub_request(const Frame& request,
+                                          std::span<const Region> image_pages = {});
   Result<ByteBuffer> receive_log(uint64_t& log_id, std::span<const std::byte>& bytes);
   void handle_closed_log(uint64_t log_id);
   uint64_t get_chunk_size() const { return configuration_.options.chunk_size; }
@@ -108,7 +108,8 @@ class ReplicaDriver : private ReplicaEnvironment {
 
   void run_timer(const std::stop_token& stop_token);
   void run_scrubber(const std::stop_token& stop_token);
-  Result<ScrubReply> scrub_region(Region region, ScrubMode mode);
+  Result<ScrubReply> scrub_region(Region region, ScrubMode mode,
+                                  std::span<const Region> image_pages);
   void verify_dependent_operations(std::span<PoolOperation> operations, uint64_t repair_version);
   void prefault_join_region();
   bool has_disk_failed() const;

@@ -9,6 +9,7 @@
 #include "common/os/descriptor_limit.h"
 #include "common/thread/interruptible_sleep.h"
 #include "common/units.h"
+#include "pool/durable/log_file.h"
 #include "pool/pool_url.h"
 #include "server/server_metrics.h"
 #include "session/reconnecting_connection.h"
@@ -193,6 +194,7 @@ Result<int> serve_ring(ServeArguments& arguments, const TokenKey& key) {
 Result<int> serve_single_copy(const ServeArguments& arguments) {
   const auto pool = TRY(MappedPool::open_path(arguments.pool_path));
   TRY(check_stored_level(*pool));
+  TRY(check_grown_size(*pool));
   ServerOptions options = arguments.options.server;
   // check-fabric needs a server for a zero-filled pool. Every other client refuses such a pool.
   const auto pool_context = attach_pool(pool, get_system_environment());
@@ -364,7 +366,12 @@ void define_serve(CLI::App& program) {
       return make_error(EINVAL, "--failover-timeout must be {}ms to {}h",
                         kMinFailoverTimeout.count(), kMaxFailoverTimeout.count());
     }
-    return run_serve(*arguments);
+    const int exit_status = TRY(run_serve(*arguments));
+    // The status 0 tells the operator that a copy of the files needs no log.
+    const uint32_t file_count = arguments->ring.machines.empty() ? 1 : kNoFileIndex;
+    for (uint32_t file_index = 0; file_index < file_count; ++file_index)
+      TRY(check_log_is_detached(get_replica_path(arguments->pool_path, file_index)));
+    return exit_status;
   });
 }
 

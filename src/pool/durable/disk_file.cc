@@ -50,6 +50,11 @@ class SystemFile final : public DiskFile {
     if (fdatasync(file_.get()) == 0) return {};
     return make_system_error(fmt::format("cannot synchronize {}", path_));
   }
+  void drop_cache(uint64_t offset, uint64_t size) override {
+    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
+    posix_fadvise(file_.get(), static_cast<off_t>(base_offset_ + offset), static_cast<off_t>(size),
+                  POSIX_FADV_DONTNEED);
+  }
   uint64_t load_stamp() override {
     uint64_t stamp = 0;
     fgetxattr(file_.get(), kStampName, &stamp, sizeof(stamp));

@@ -28,6 +28,8 @@ class DiskFile {
     return write_bytes(offset, bytes);
   }
   virtual Result<void> sync_file() = 0;
+  // Makes the next read of these bytes reach the drive, unless they are dirty or mapped.
+  virtual void drop_cache(uint64_t /*offset*/, uint64_t /*size*/) {}
   // A number among the file's attributes, which a write of older content leaves unchanged. It only
   // rises, and stays 0 on a file system that cannot store it.
   virtual uint64_t load_stamp() { return 0; }

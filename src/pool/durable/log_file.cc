@@ -24,6 +24,12 @@ Result<void> fill_log(DiskFile& log, uint64_t start, uint64_t size) {
   return log.sync_file();
 }
 
+bool is_mount_point(const std::string& path) {
+  struct statx status {};
+  return statx(AT_FDCWD, path.c_str(), 0, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 // A restore that replaces the image's stamp also sets the modification times. A server's write
 // leaves that time equal to the change time, which no program can set.
 Result<bool> has_restored_log_attributes(const MappedPool& pool) {
@@ -50,6 +56,12 @@ Result<void> replay_log(const MappedPool& pool) {
 
 Result<uint64_t> allocate_log(const MappedPool& pool, uint64_t capacity) {
   const std::string path = TRY(get_side_file_path(pool, kLogSuffix));
+  if (is_mount_point(pool.get_location()) && !is_mount_point(path)) {
+    return make_error(EXDEV,
+                      "{}: is bind-mounted as a single file, so its log {} would not be on its "
+                      "disk; mount its directory instead",
+                      pool.get_location(), path);
+  }
   FileDescriptor file = TRY(open_side_file(pool, path, O_CREAT | O_DIRECT));
   const int descriptor = file.get();
   const auto log = make_disk_file(std::move(file), path);
@@ -131,6 +143,18 @@ Result<Word> read_stored_word(const MappedPool& pool, PoolOffset address) {
     return make_error(error.code == EIO ? kUnreadableHeader : error.code, "{}", error.message);
   }
   return word;
+}
+
+Result<void> check_log_is_detached(const std::filesystem::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOCTTY | O_NONBLOCK));
+  Word flag;
+  if (pread(file.get(), &flag, sizeof(flag), static_cast<off_t>(kDirtyFlagOffset)) <= 0 ||
+      !names_log(flag))
+    return {};
+  return make_error(EIO,
+                    "{}: the stop was not clean, and the file lacks the latest changes; keep its "
+                    "log beside it, which the next start replays",
+                    path.string());
 }
 
 Result<void> recover_pool_file(const MappedPool& pool) {

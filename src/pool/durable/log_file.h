@@ -26,6 +26,9 @@ inline constexpr int kUnreadableHeader = EBADMSG;
 // allocate a page of a sparse file.
 Result<Word> read_stored_word(const MappedPool& pool, PoolOffset address);
 
+// For a server that has stopped. Fails if the file at `path` still needs its log.
+Result<void> check_log_is_detached(const std::filesystem::path& path);
+
 // Does nothing unless the pool's flag names a log. If that log is missing or unusable, this logs
 // the cause and succeeds, and check_dirty_flag() refuses the pool. Fails like read_stored_word()
 // for the flag and the trailer, and like check_side_file_versions().

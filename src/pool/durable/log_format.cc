@@ -119,6 +119,24 @@ Result<void> DurableFiles::write_content(uint64_t address, std::span<const std::
   return image_->overwrite_bytes(address, bytes);
 }
 
+Result<std::vector<uint64_t>> DurableFiles::read_stored_content(uint64_t address,
+                                                                std::span<std::byte> output) const {
+  image_->drop_cache(address, output.size());
+  Result<std::vector<uint64_t>> result = read_available_blocks(*image_, address, output);
+  image_->drop_cache(address, output.size());
+  return result;
+}
+
+bool DurableFiles::is_same_content(uint64_t address, std::span<std::byte> stored,
+                                   std::span<const std::byte> current) const {
+  for (const uint64_t stamp_address : {to_integer(kDirtyFlagOffset), trailer_reference_.value}) {
+    const uint64_t offset = stamp_address - address;
+    if (stamp_address != 0 && offset < stored.size())
+      copy_bytes(current.subspan(offset, sizeof(Word)), stored.subspan(offset));
+  }
+  return std::memcmp(stored.data(), current.data(), stored.size()) == 0;
+}
+
 bool DurableFiles::has_unreadable_content(uint64_t address, uint64_t size) const {
   std::vector<std::byte> bytes(size);
   return address < kSumsAddress && !image_->read_bytes(address, bytes);

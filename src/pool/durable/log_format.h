@@ -90,6 +90,12 @@ class DurableFiles {
   Result<void> check_image_size(uint64_t min_size) const;
   // Omits the flag and the trailer. Does not extend the image, which would hide a truncation.
   Result<void> write_content(uint64_t address, std::span<const std::byte> bytes) const;
+  // Reads the image from the drive, like read_available_blocks().
+  Result<std::vector<uint64_t>> read_stored_content(uint64_t address,
+                                                    std::span<std::byte> output) const;
+  // Compares two versions of the image's bytes at `address`, except for the flag and the trailer.
+  bool is_same_content(uint64_t address, std::span<std::byte> stored,
+                       std::span<const std::byte> current) const;
   // Only of the image.
   bool has_unreadable_content(uint64_t address, uint64_t size) const;
   Result<void> write_back_content() const;

@@ -58,7 +58,7 @@ size_t ContentChecksum::compute_storage_size(const PoolMemory& memory, uint64_t 
 ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
                                  std::vector<Region> covered_regions, bool is_maintained,
                                  uint64_t page_size, std::span<uint64_t> storage, ChangeLog* log,
-                                 const PageLoader* loader)
+                                 const PageLoader* loader, bool is_copy)
     : memory_(memory),
       address_(address),
       covered_regions_(std::move(covered_regions)),
@@ -80,7 +80,9 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
   Word word;
   if (is_maintained) memory.try_load(address, word);
   const bool has_current_sums = word == Word{std::reduce(sums.begin(), sums.end()), kValidTag};
-  const std::vector<uint64_t> computed_sums = compute_page_sums(loader, has_current_sums);
+  const uint64_t trusted_count = is_copy ? initial_page_count_ : sums.size();
+  const std::vector<uint64_t> computed_sums =
+      compute_page_sums(loader, has_current_sums ? trusted_count : 0);
   if (!adopt_stored_sums(word, computed_sums)) std::ranges::copy(computed_sums, sums.begin());
   for (size_t index = 0; index < sums.size(); ++index)
     storage_[get_storage_index(index)] = sums[index];
@@ -96,12 +98,13 @@ ContentChecksum::ContentChecksum(const PoolMemory& memory, PoolOffset address,
 }
 
 std::vector<uint64_t> ContentChecksum::compute_page_sums(const PageLoader* loader,
-                                                         bool trusts_paged_sums) const {
+                                                         uint64_t trusted_count) const {
   std::vector<uint64_t> sums(get_page_sums().begin(), get_page_sums().end());
   const auto compute_part = [&](size_t task_index) {
     const uint64_t end_index = std::min((task_index + 1) * kPagesPerTask, sums.size());
     for (uint64_t index = task_index * kPagesPerTask; index < end_index; ++index) {
       const Region page = get_page(index);
+      const bool trusts_paged_sums = index < trusted_count;
       if (loader != nullptr && trusts_paged_sums && loader->is_paged(page)) continue;
       if (loader != nullptr && !trusts_paged_sums && index % kPagesPerLoad == 0)
         loader->load_regions({{{page.offset, kPagesPerLoad * page_size_}}});

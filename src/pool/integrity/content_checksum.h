@@ -93,11 +93,12 @@ class ContentChecksum {
   // `storage` is empty, or keeps the expected sums for the next process. It may have any content.
   // It suffices for the memory's maximum size, and its part for the absent pages is not accessed.
   // `log` and `loader` are those of a durable server. Paged regions are then read only if `storage`
-  // does not belong to the word.
+  // does not belong to the word. If the file `is_copy`, its added blocks are read too, since no
+  // trailer follows them that would show an incomplete copy.
   ContentChecksum(const PoolMemory& memory, PoolOffset address, std::vector<Region> covered_regions,
                   bool is_maintained, uint64_t page_size = kDefaultPageSize,
                   std::span<uint64_t> storage = {}, ChangeLog* log = nullptr,
-                  const PageLoader* loader = nullptr);
+                  const PageLoader* loader = nullptr, bool is_copy = false);
   ContentChecksum(const ContentChecksum&) = delete;
   ContentChecksum& operator=(const ContentChecksum&) = delete;
 
@@ -159,7 +160,8 @@ class ContentChecksum {
   std::span<uint64_t> get_page_sums() const {
     return page_sums_.get_values().first(get_page_count());
   }
-  std::vector<uint64_t> compute_page_sums(const PageLoader* loader, bool trusts_paged_sums) const;
+  // Keeps the stored sums of the paged pages before `trusted_count`.
+  std::vector<uint64_t> compute_page_sums(const PageLoader* loader, uint64_t trusted_count) const;
   // Returns false if the stored sums do not belong to the checksum `word`.
   bool adopt_stored_sums(const Word& word, std::span<const uint64_t> computed_sums);
   bool is_header_page(uint64_t page_index) const {

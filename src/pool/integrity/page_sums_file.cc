@@ -109,6 +109,15 @@ Result<void> PageSumsFile::erase_unreadable_blocks(const MappedPool& replica) {
   return {};
 }
 
+Result<bool> PageSumsFile::may_have_added_sums(const MappedPool& replica, uint64_t initial_size,
+                                               uint64_t replica_size) {
+  const uint64_t count = ContentChecksum::compute_storage_size(initial_size) +
+                         (replica_size - initial_size) / ContentChecksum::kDefaultPageSize;
+  std::error_code error;
+  return std::filesystem::file_size(TRY(get_side_file_path(replica, kSumsSuffix)), error) !=
+         kStorageOffset + count * sizeof(uint64_t);
+}
+
 Result<void> PageSumsFile::check_added_blocks(const MappedPool& replica, bool is_overwritten) {
   MemberLabel label;
   replica.get_memory().try_read(kMemberLabelOffset, get_writable_bytes(label));

@@ -26,6 +26,9 @@ class PageSumsFile {
   // Overwrites each block that gives EIO with zeros. The sums then no longer match the replica's
   // checksum, and are computed again.
   static Result<void> erase_unreadable_blocks(const MappedPool& replica);
+  // False if the sums file has exactly the sums of a replica of `replica_size`.
+  static Result<bool> may_have_added_sums(const MappedPool& replica, uint64_t initial_size,
+                                          uint64_t replica_size);
   // For a replica whose log has been replayed. If it has grown, and counts as restored or
   // `is_overwritten`, reads the blocks after its trailer, and fails with EUCLEAN unless each has
   // its expected sum.

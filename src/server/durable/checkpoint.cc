@@ -119,10 +119,10 @@ Result<void> RedoLog::run_checkpoint_step() {
 Result<void> RedoLog::begin_checkpoint() {
   TRY(flush_changes());
   std::unique_lock lock(mutex_);
-  const std::unordered_set<uint64_t> pages = std::exchange(dirty_pages_, {});
+  checkpoint_pages_ = std::exchange(dirty_pages_, {});
   checkpoint_ = {.tail = open_position_, .pages = {}};
   lock.unlock();
-  checkpoint_->pages.assign(pages.begin(), pages.end());
+  checkpoint_->pages.assign(checkpoint_pages_.begin(), checkpoint_pages_.end());
   std::ranges::sort(checkpoint_->pages);
   return {};
 }
@@ -165,8 +165,11 @@ Result<void> RedoLog::finish_checkpoint() {
   TRY(files_.write_flag(tail, log_id_));
   TRY(files_.sync_content());
   TRY(write_header(tail));
+  std::unordered_set<uint64_t> written_pages;  // Is freed without the mutex.
   {
     const std::scoped_lock lock(mutex_);
+    written_pages.swap(checkpoint_pages_);
+    ++finished_checkpoint_count_;
     tail_ = tail;
     ++completed_write_count_;
     has_space_ = get_used_size() + 2 * options_.max_change_size <= options_.capacity;
@@ -175,6 +178,32 @@ Result<void> RedoLog::finish_checkpoint() {
   release_clean_pages();
   checkpoint_.reset();
   return {};
+}
+
+// Waiting for `checkpoint_mutex_` instead could take as long as the load lasts.
+Result<std::vector<Region>> RedoLog::find_damaged_image_pages(Region region) {
+  const uint64_t start = to_integer(region.offset);
+  std::vector<std::byte> stored(region.size);
+  std::unique_lock lock(mutex_);
+  const uint64_t checkpoint_count = finished_checkpoint_count_;
+  lock.unlock();
+  const std::vector<uint64_t> unreadable_offsets = TRY(files_.read_stored_content(start, stored));
+  std::vector<Region> pages;
+  for (uint64_t address = start; address < start + region.size; address += kLogBlockSize) {
+    const auto bytes = std::span(stored).subspan(
+        address - start, std::min(kLogBlockSize, start + region.size - address));
+    const std::scoped_lock page_lock(mutex_);
+    // The checkpoint may have written a page after its read.
+    if (finished_checkpoint_count_ != checkpoint_count) return make_error(EAGAIN);
+    if (dirty_pages_.contains(address / kLogBlockSize) ||
+        checkpoint_pages_.contains(address / kLogBlockSize))
+      continue;
+    if (std::ranges::binary_search(unreadable_offsets, address) ||
+        !files_.is_same_content(address, bytes, get_content(address, bytes.size()))) {
+      pages.push_back({PoolOffset{address}, bytes.size()});
+    }
+  }
+  return pages;
 }
 
 void RedoLog::release_clean_pages() {

@@ -29,6 +29,10 @@ class DiskGate {
   // Returns true once the session can access the result of `list_regions`. The calls until then
   // must be for the same access.
   Result<bool> prepare_access(bool can_write, const std::function<AccessedRegions()>& list_regions);
+  // Returns true once `task` has run on a thread of the loader. The calls until then must be for
+  // the same task, which may outlive the gate.
+  Result<bool> run_task(const std::function<void(const DiskContext&)>& task);
+  bool has_loader() const { return disk_.loader != nullptr; }
   Result<bool> is_durable(uint64_t position) { return disk_.log->is_durable(position, waker_); }
 
  private:
@@ -36,6 +40,10 @@ class DiskGate {
     std::mutex mutex;
     const Waker* waker = nullptr;  // Null after the load, or after the gate's destruction.
   };
+
+  // Returns true, once, if the pending load has ended.
+  bool try_finish_load();
+  void start_load(AccessedRegions regions, std::function<void()> task = {});
 
   const DiskContext disk_;
   const Waker waker_;

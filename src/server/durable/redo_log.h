@@ -75,6 +75,10 @@ class RedoLog final : public ChangeLog {
   // Fails like `check_log`, or with ESTALE if another program has overwritten the image.
   Result<void> check_files();
 
+  // Reads the page-aligned `region` from the disk. Returns the pages that are unreadable or differ
+  // from the memory, although no checkpoint has to write them.
+  Result<std::vector<Region>> find_damaged_image_pages(Region region);
+
   // Covers every change that has ended.
   uint64_t get_appended_position() const { return appended_position_; }
   // For `operations` that have been executed.
@@ -156,6 +160,8 @@ class RedoLog final : public ChangeLog {
   uint64_t open_size_ = 0;  // 0 while the open group has no entry.
   uint64_t open_position_ = 0;
   std::unordered_set<uint64_t> dirty_pages_;
+  std::unordered_set<uint64_t> checkpoint_pages_;  // Only the checkpoint changes this set.
+  uint64_t finished_checkpoint_count_ = 0;
   std::set<std::pair<uint64_t, const Waker*>> durability_waiters_;
   std::set<const Waker*> space_waiters_;
   Result<void> failure_;

@@ -16,6 +16,9 @@ uint64_t Replica::load_required_size() const {
     return std::max(memory.get_size(), file_.identity.file_size);
   const std::optional<uint64_t> size =
       decode_size_word(memory.load_word(file_.size_word_address).value_or(Word{}));
+  // Zeros are also the word of a file that has never grown.
+  if (size == 0 && !find_suspect_pages(Region{file_.size_word_address, sizeof(Word)}).empty())
+    return memory.get_size();
   return std::clamp(size.value_or(UINT64_MAX), memory.get_initial_size(), memory.get_size());
 }
 

@@ -23,7 +23,7 @@ Replica::Replica(ReplicaOptions options, ReplicaFile file, ReplicaEnvironment& e
                 file_.list_shared_regions(file_.checksummed_region),
                 record_.state != FileState::kUnreplicated,
                 std::min(ContentChecksum::kDefaultPageSize, options_.chunk_size),
-                file_.checksum_storage, file_.log, file_.loader) {
+                file_.checksum_storage, file_.log, file_.loader, file_.is_restored) {
   is_retired_ = is_replica_retired(file_.memory);
   checksum_.set_mirrored_region(file_.superblock_region);
   if (record_.state == FileState::kSole) mark_unreadable_pages();

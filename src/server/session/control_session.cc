@@ -1,5 +1,7 @@
 #include "server/session/control_session.h"
 
+#include "server/durable/image_scrub.h"
+
 namespace poolfs {
 
 ControlSession::ControlSession(ServerProcess& process, ReplicaDriver* replica,
@@ -36,9 +38,12 @@ Result<void> ControlSession::receive_frames(ByteStream& stream, ByteBuffer& outp
     const std::optional<Frame> frame = TRY(take_frame(remainder));
     if (!frame) return {};
     if (frame->type == FrameType::kLogBegin && replica_ != nullptr) break;
-    is_request_deferred_ = !TRY(prepare_request(*frame));
-    if (is_request_deferred_) return {};
-    append_to_buffer(output, TRY(handle_request(*frame)));
+    const bool reads_disk = frame->type == FrameType::kScrubRequest && replica_ != nullptr &&
+                            disk_gate_ && disk_gate_->has_loader();
+    const std::optional<ByteBuffer> reply =
+        reads_disk ? TRY(continue_scrub(*frame)) : TRY(handle_request(*frame));
+    if (!reply) return {};
+    append_to_buffer(output, *reply);
     bytes = remainder;
   }
   if (disk_gate_) return receive_durable_log(bytes, output);
@@ -46,17 +51,17 @@ Result<void> ControlSession::receive_frames(ByteStream& stream, ByteBuffer& outp
   return {};
 }
 
-Result<bool> ControlSession::prepare_request(const Frame& request) {
-  if (!disk_gate_ || replica_ == nullptr || request.type != FrameType::kScrubRequest) return true;
-  const Region segment = TRY(replica_->get_scrub_segment(request));
-  for (; loaded_size_ < segment.size; loaded_size_ += kScrubReadSize) {
-    const Region part{segment.offset + loaded_size_,
-                      std::min(kScrubReadSize, segment.size - loaded_size_)};
-    const auto list_regions = [part] { return AccessedRegions{.read_regions = {part}}; };
-    if (!TRY(disk_gate_->prepare_access(false, list_regions))) return false;
+Result<std::optional<ByteBuffer>> ControlSession::continue_scrub(const Frame& request) {
+  if (!scrub_)
+    scrub_ =
+        std::make_shared<PendingScrub>(PendingScrub{TRY(replica_->get_scrub_segment(request))});
+  for (; scrub_->part_index < count_scrubbed_parts(scrub_->segment); ++scrub_->part_index) {
+    const auto read_part = [scrub = scrub_](const DiskContext& disk) {
+      read_scrubbed_part(disk, scrub->segment, scrub->part_index, scrub->image_pages);
+    };
+    if (!TRY(disk_gate_->run_task(read_part))) return std::nullopt;
   }
-  loaded_size_ = 0;
-  return true;
+  return TRY(replica_->handle_scrub_request(request, std::exchange(scrub_, nullptr)->image_pages));
 }
 
 // Records continue to arrive while earlier ones wait for their pages or for their flush.

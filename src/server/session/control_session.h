@@ -37,11 +37,17 @@ class ControlSession {
   // acknowledgements that have become durable.
   void append_due_answers(ByteBuffer& output);
   // If true, call receive_frames() after each run of the waker, even if no bytes have arrived.
-  bool has_deferred_records() const { return deferred_size_ != 0 || is_request_deferred_; }
+  bool has_deferred_records() const { return deferred_size_ != 0 || scrub_ != nullptr; }
 
  private:
-  // Returns false while `request` would wait for the disk.
-  Result<bool> prepare_request(const Frame& request);
+  struct PendingScrub {
+    Region segment;
+    uint64_t part_index = 0;
+    std::vector<Region> image_pages{};
+  };
+
+  // Returns nothing while `request` waits for the disk.
+  Result<std::optional<ByteBuffer>> continue_scrub(const Frame& request);
   Result<ByteBuffer> handle_request(const Frame& request);
   Result<void> receive_durable_log(std::span<const std::byte>& bytes, ByteBuffer& output);
   void release_held_output(ByteBuffer& output);
@@ -51,9 +57,8 @@ class ControlSession {
   const std::unique_ptr<DiskGate> disk_gate_;  // Null unless the server is durable.
   // Each waits until its log position is durable (rule 25 of docs/internals/replication.md).
   std::deque<std::pair<uint64_t, ByteBuffer>> held_output_;
-  size_t deferred_size_ = 0;  // Of the received records that wait for the disk.
-  bool is_request_deferred_ = false;
-  uint64_t loaded_size_ = 0;  // Of the segment of that request.
+  size_t deferred_size_ = 0;             // Of the received records that wait for the disk.
+  std::shared_ptr<PendingScrub> scrub_;  // A thread of the loader uses it too.
   std::atomic<uint64_t> due_answer_position_ = 0;
   std::atomic<uint64_t> due_answer_count_ = 0;
   const Waker add_due_answer_;

@@ -9,6 +9,7 @@
 #include "format/level_word.h"
 #include "pool/durable/log_file.h"
 #include "pool/integrity/dirty_flag.h"
+#include "pool/integrity/page_sums_file.h"
 #include "pool/mapped/backing_store.h"
 #include "pool/partitioned/member_connection.h"
 #include "pool/protocol/handshake.h"
@@ -35,8 +36,30 @@ Region get_growth_region(const Layout& layout) {
                      PoolOffset{growth.compute_file_size(growth.get_max_added_count())});
 }
 
+// An unfinished growth has added only zeros. Bytes that another program has appended have no sums.
+Result<bool> has_used_blocks_after(const MappedPool& pool, uint64_t initial_size, uint64_t size) {
+  if (!TRY(PageSumsFile::may_have_added_sums(pool, initial_size, size))) return false;
+  const auto image = make_disk_file(TRY(pool.reopen_file()), pool.get_location());
+  std::vector<std::byte> bytes(kBlockSize);
+  for (uint64_t offset = size; offset < pool.get_size(); offset += kBlockSize) {
+    const off_t data_offset = lseek(pool.get_file().get(), static_cast<off_t>(offset), SEEK_DATA);
+    if (data_offset < 0) return errno != ENXIO;
+    offset = data_offset;
+    if (!image->read_bytes(offset, bytes) ||
+        std::ranges::count(bytes, std::byte{}) != std::ssize(bytes))
+      return true;
+  }
+  return false;
+}
+
+tl::unexpected<Error> make_truncation_error(const MappedPool& pool, uint64_t size) {
+  return make_corruption_error("{}: the pool is truncated: it has {} of its {} bytes",
+                               pool.get_location(), pool.get_size(), size);
+}
+
 // Maps the file with the size in its size word, and so discards the extension of an unfinished
-// growth. A file with any other appended bytes stays as it is, and cannot grow.
+// growth. A word that omits used blocks is damaged. A file with any other appended bytes stays as
+// it is, and cannot grow.
 Result<void> enable_growth(MappedPool& pool, const Layout& layout, ReplicaFile& file) {
   const GrowthLayout growth(layout);
   const uint64_t initial_size = growth.compute_file_size(0);
@@ -51,10 +74,10 @@ Result<void> enable_growth(MappedPool& pool, const Layout& layout, ReplicaFile& 
     size = initial_size;
   }
   file.identity.file_size = initial_size;
-  if (size > pool.get_size()) {
-    return make_corruption_error("{}: the pool is truncated: it has {} of its {} bytes",
-                                 pool.get_location(), pool.get_size(), size);
-  }
+  if (size > pool.get_size()) return make_truncation_error(pool, size);
+  if (growth.compute_added_count(pool.get_size()) != 0 &&
+      TRY(has_used_blocks_after(pool, initial_size, size)))
+    size = pool.get_size();
   return pool.enable_growth(initial_size, size, initial_size + get_growth_region(layout).size);
 }
 
@@ -184,6 +207,15 @@ Result<std::vector<Region>> list_host_verified_regions(MappedPool& pool) {
   const Superblock superblock = copy_superblock(pool);
   if (!decode_superblock(pool, superblock)) return std::vector<Region>();
   return list_host_verified_regions(superblock);
+}
+
+Result<void> check_grown_size(MappedPool& pool) {
+  const Result<Layout> layout = decode_superblock(pool, copy_superblock(pool));
+  if (!layout || !layout->is_partitioned()) return {};
+  const Word word = TRY(read_stored_word(pool, GrowthLayout(*layout).get_member_size_word()));
+  const uint64_t size = decode_size_word(word).value_or(0);
+  if (size > pool.get_size()) return make_truncation_error(pool, size);
+  return {};
 }
 
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path) {

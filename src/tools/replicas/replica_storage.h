@@ -21,6 +21,9 @@ Result<std::optional<std::vector<Region>>> list_paged_regions(MappedPool& pool);
 // The bytes for which hosts have checksums. Empty unless the file has a valid superblock.
 Result<std::vector<Region>> list_host_verified_regions(MappedPool& pool);
 
+// For a server without a peer. Fails if `pool` is a member that lacks blocks which a growth added.
+Result<void> check_grown_size(MappedPool& pool);
+
 // Only replays the log of a durable server. A file that has no bytes, or starts with zeros, counts
 // as absent.
 Result<StoredReplica> open_replica_file(const std::filesystem::path& path);
