@@ -428,11 +428,11 @@ Result<ByteBuffer> ReplicaDriver::handle_scrub_request(const Frame& request,
   return make_frame(FrameType::kScrubReply, TRY(scrub_region(segment, mode, image_pages)));
 }
 
-Result<ByteBuffer> ReplicaDriver::handle_request(const Frame& request) {
+Result<ByteBuffer> ReplicaDriver::handle_request(const Frame& request, PollConnection* connection) {
   if (request.type == FrameType::kScrubRequest) return handle_scrub_request(request);
   if (request.type == FrameType::kBackupQuery) return replica_.answer_backup_query(request);
   const Lock lock(*this);
-  return replica_.handle_request(request);
+  return replica_.handle_request(request, connection);
 }
 
 Result<ByteBuffer> ReplicaDriver::receive_log(uint64_t& log_id, std::span<const std::byte>& bytes) {

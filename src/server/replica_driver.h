@@ -76,7 +76,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   Result<bool> is_reply_released(uint64_t run_id, uint64_t required_sequence, const Waker& waker);
 
   // For control sessions.
-  Result<ByteBuffer> handle_request(const Frame& request);
+  Result<ByteBuffer> handle_request(const Frame& request, PollConnection* connection = nullptr);
   Result<Region> get_scrub_segment(const Frame& request) const;
   // For a durable server, after read_scrubbed_part() has found `image_pages` in that segment.
   Result<ByteBuffer> handle_scrub_request(const Frame& request,

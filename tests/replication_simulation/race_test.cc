@@ -185,6 +185,18 @@ TEST_F(ReplicaRaceTest, UnacknowledgedTicketDoesNotMakeThePrimarySole) {
   expect_success(check_final_failover(cluster_));
 }
 
+TEST_F(ReplicaRaceTest, CandidateThatAwaitsAHostDoesNotWithdraw) {
+  expect_success(cluster_.wait_for_service(kMaxFailoverTime));
+  for (Host& host : cluster_.get_hosts()) host.get_node().is_paused = true;
+  inject_fault("cut-hosts", primary_);
+  inject_fault("close-log", backup_);
+  expect_success(cluster_.run_for(1s));
+  for (Host& host : cluster_.get_hosts()) host.get_node().is_paused = false;
+  cluster_.get_network().retry_blocked_events();
+  expect_success(cluster_.wait_for_service(kMaxFailoverTime));
+  EXPECT_EQ(primary_.get_status()->failover_count, 0);
+}
+
 TEST_F(ReplicaRaceTest, IdleMemberKeepsItsRoles) {
   for (Host& host : cluster_.get_hosts()) host.get_node().is_paused = true;
   const uint64_t state_id = primary_.get_status()->state_id;
@@ -203,6 +215,22 @@ TEST(ReplicaMoveTest, HostsThatReachOnlyTheReplacedMachineFindTheNewOne) {
     return cluster.wait_for_service(kMaxFailoverTime);
   };
   for (uint64_t seed = 0; seed < 50; ++seed) EXPECT_TRUE(run_move(seed)) << seed;
+}
+
+// After a cut, the connection for a backup's requests can recover later than its log.
+TEST(ReplicaHandoverTest, BackupWithoutAStatusOfItsPrimaryCausesNoFailover) {
+  const auto run_catch_up = []() -> Result<uint16_t> {
+    Cluster cluster(0, {.has_preferred_primary = true}, {});
+    const RedundantPair pair = TRY(check_recovery(cluster));
+    pair.primary->get_node().stalled_server = &pair.backup->get_node();
+    Fault(cluster, get_fault_kind("kill"), *pair.primary).repair_machine();
+    TRY(cluster.run_for(1s));
+    pair.primary->get_node().stalled_server = nullptr;
+    TRY(check_recovery(cluster));
+    if (!pair.primary->get_status()->is_serving()) return make_error(EIO, "there was no handover");
+    return pair.primary->get_status()->failover_count;
+  };
+  EXPECT_EQ(run_catch_up(), 0);
 }
 
 TEST_F(ReplicaRaceTest, ReplicaThatReachesOnlyTheArbiterLosesTheTicket) {

@@ -7,9 +7,17 @@
 
 namespace poolfs {
 
+// A server reads the text only of a replica's request.
+ByteBuffer encode_status_request(const StatusRequest& request, bool is_padded) {
+  return make_frame(FrameType::kStatusRequest, request,
+                    std::string(is_padded ? kProbeSize : 0, ' '));
+}
+
+// decode_status() skips the padding, like the spaces between the addresses.
 ByteBuffer encode_status(const ReplicaStatus& status) {
-  return make_frame<ReplicaStatusFields>(FrameType::kStatus, status,
-                                         fmt::format("{}", fmt::join(status.peer_addresses, " ")));
+  std::string text = fmt::format("{}", fmt::join(status.peer_addresses, " "));
+  if (status.is_claim_deferred != 0) text.append(kProbeSize, ' ');
+  return make_frame<ReplicaStatusFields>(FrameType::kStatus, status, text);
 }
 
 Result<ReplicaStatus> decode_status(const Frame& frame) {

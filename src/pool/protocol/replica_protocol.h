@@ -14,6 +14,8 @@ namespace poolfs {
 // Set in the epoch of a replica's ServerHello.
 inline constexpr uint64_t kReplicaEpochFlag = uint64_t{1} << 63;
 inline constexpr size_t kMaxControlBodySize = 4096;
+// Exceeds a jumbo frame, so a message with this much padding needs the largest packets of its path.
+inline constexpr size_t kProbeSize = size_t{9} << 10;
 // Of a server without --machines.
 inline constexpr uint8_t kNoFileIndex = UINT8_MAX;
 
@@ -107,6 +109,9 @@ struct ReplicaStatusFields {
   uint64_t awaits_withdrawals = 0;
   // The highest level that this server shares with each --arbiter, or 0 if one does not answer.
   uint64_t arbiter_level = kMaxLevel;
+  // Only in the reply to a host. The claim waits until that sends another request on the same
+  // connection (rule 4). Both messages are padded.
+  uint64_t is_claim_deferred = 0;
 
   uint64_t get_allocated_size() const { return std::max(allocated_size, identity.file_size); }
   uint64_t get_required_size() const { return std::max(required_size, identity.file_size); }
@@ -190,6 +195,7 @@ struct BackupRoute {
 // The body of a kBackupQuery is a log ID.
 enum class BackupAnswer : uint8_t { kObsolete, kCurrent, kApplied };
 
+ByteBuffer encode_status_request(const StatusRequest& request, bool is_padded);
 ByteBuffer encode_status(const ReplicaStatus& status);
 Result<ReplicaStatus> decode_status(const Frame& frame);
 

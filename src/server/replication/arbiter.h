@@ -21,7 +21,8 @@ class Arbiter {
       reply.winner_id =
           winner_ids_.try_emplace(request.ticket.number, request.claimant_id).first->second;
     }
-    return make_frame(FrameType::kArbiterReply, reply);
+    return make_frame(FrameType::kArbiterReply, reply,
+                      std::string(frame.body.size() - sizeof(request), ' '));
   }
 
  private:

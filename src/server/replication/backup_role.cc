@@ -3,9 +3,10 @@
 
 namespace poolfs {
 
-void Replica::handle_status_as_target(const ReplicaStatusFields& peer) {
+void Replica::handle_status_as_target(const std::string& address, const ReplicaStatusFields& peer) {
   if (is_receiving(peer.backup_log_id) || is_receiving(peer.join_log_id)) {
     state_.contact_tick = tick_count_;
+    primary_ = {address, peer};
   } else if (role_ == ReplicaRole::kBackup && is_replacement(peer)) {
     // The newcomer names this replica as its peer, and therefore replaces the primary.
     if (!is_cut_off_from_hosts_) request_handover(HandoverReason::kMove);
@@ -14,13 +15,13 @@ void Replica::handle_status_as_target(const ReplicaStatusFields& peer) {
   }
 }
 
-// Rule 8.
+// Rule 8. The primary then serves without the proofs of rule 4, so a claim comes first.
 bool Replica::should_withdraw(const ReplicaStatusFields& peer) const {
   const uint64_t primary_log_id = record_.log_id + (role_ == ReplicaRole::kSuspended ? 1 : 0);
   const bool is_awaited =
       (peer.is_claiming != 0 && peer.record.log_id == primary_log_id) ||
       (peer.awaits_withdrawals != 0 && peer.record.replica_id == record_.partner_id);
-  return is_awaited && tickets_.is_claiming() &&
+  return is_awaited && tickets_.is_claiming() && !tickets_.can_win_claim() &&
          tick_count_ - state_.start_tick > options_.timeout_tick_count / 4;
 }
 
@@ -122,17 +123,15 @@ Result<void> Replica::apply_record(const Frame& record) {
 
 // Both files are equal, and both replicas have the ticket, so they only exchange their roles.
 void Replica::accept_handover(uint64_t suspended_state_id) {
-  for (Peer& peer : peers_.list_responsive_peers()) {
-    if (peer.status->record.replica_id != record_.partner_id) continue;
-    set_role(ReplicaRole::kPrimary, "the primary hands over");
-    if (!begin_run()) return;
-    peer.status->state_id = suspended_state_id;
-    ++record_.term;
-    run_->begin_join(open_log(peer.address, *peer.status, record_.log_id + 1, false));
-    adopt_join_target();
-    return run_->backup_log_->append_ticket(tickets_.get_latest_ticket(), record_.term);
-  }
-  close_received_log("the primary hands over, and does not answer");
+  if (!primary_) return close_received_log("the primary hands over, and has sent no status");
+  Peer peer = *std::exchange(primary_, {});
+  set_role(ReplicaRole::kPrimary, "the primary hands over");
+  if (!begin_run()) return;
+  peer.status->state_id = suspended_state_id;
+  ++record_.term;
+  run_->begin_join(open_log(peer.address, *peer.status, record_.log_id + 1, false));
+  adopt_join_target();
+  run_->backup_log_->append_ticket(tickets_.get_latest_ticket(), record_.term);
 }
 
 Result<void> Replica::accept_ticket(const Frame& record) {

@@ -1,5 +1,7 @@
 #include "server/replication/log_receiver.h"
 
+#include <array>
+
 #include "common/bits.h"
 
 namespace poolfs {
@@ -41,6 +43,10 @@ Result<void> LogReceiver::apply_record(const Frame& record) {
   FrameReader reader(record.body);
   if (record.type == FrameType::kLogHashes) return compare_hashes(reader);
   if (record.type == FrameType::kLogPageRequest) return handle_page_request(record);
+  if (record.type == FrameType::kLogProbe) {
+    append_to_buffer(unsent_replies_, make_frame(record.type, std::array<char, kProbeSize>()));
+    return {};
+  }
   if (record.type == FrameType::kLogChunk) TRY(count_chunk(reader));
   if (!is_staging_) return store_record(record);
   staged_records_.emplace_back(record.type, ByteBuffer(record.body.begin(), record.body.end()));

@@ -1,5 +1,7 @@
 #include "server/replication/log_sender.h"
 
+#include <array>
+
 #include "common/bits.h"
 
 namespace poolfs {
@@ -9,6 +11,7 @@ namespace {
 constexpr uint64_t kHashesPerRecord = 8;
 // Of chunks that are hashed, and not yet known to be equal or appended.
 constexpr uint64_t kMaxPendingHashCount = 128;
+constexpr uint64_t kProbesPerLongTimeout = 4;
 
 }  // namespace
 
@@ -34,6 +37,7 @@ LogSender::LogSender(const ReplicaOptions& options, const ReplicaFile& file,
   appended_.is_staged = max_staged_size != 0;
   append_record(FrameType::kLogBegin, get_bytes(begin),
                 get_bytes(LogFlags{.is_staged = appended_.is_staged}));
+  append_probe();
 }
 
 bool LogSender::is_copy_complete() const {
@@ -81,6 +85,13 @@ void LogSender::append_effects(std::span<const Effect> effects, const LogPoint& 
 
 void LogSender::append_heartbeat() {
   if (unacknowledged_.empty()) append_effects({}, appended_.point, 0);
+}
+
+// Heartbeats and statuses also pass a link that drops large packets. Behind a probe that does not
+// pass, no acknowledgement arrives, and the log times out.
+void LogSender::append_probe() {
+  static constexpr std::array<std::byte, kProbeSize> kPadding{};
+  if (target_level_ >= kCopyEndLevel) append_record(FrameType::kLogProbe, kPadding);
 }
 
 // The copy has given the target the damaged bytes, which it must not take for intact.
@@ -186,6 +197,7 @@ Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
     append_page(FrameType::kLogPageReply, TRY(decode_page_request(frame, checksum_)));
     return {};
   }
+  if (frame.type == FrameType::kLogProbe) return {};
   TRY(expect_frame_type(frame, FrameType::kLogAcknowledgement));
   FrameReader reader(frame.body);
   const uint64_t applied_size = TRY(reader.read_value<LogAcknowledgement>()).applied_size;
@@ -207,6 +219,7 @@ Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
 }
 
 bool LogSender::handle_tick() {
+  if (++tick_count_ % (options_.get_long_timeout() / kProbesPerLongTimeout) == 0) append_probe();
   if (has_pending_chunks()) ++transfer_tick_count_;
   load_.handle_tick();
   stream_->set_busy(load_.is_busy());

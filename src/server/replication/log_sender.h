@@ -77,7 +77,7 @@ class LogSender {
   bool continue_copy(const std::function<bool(uint64_t mark_id)>& is_mark_final);
   Region get_next_hashed_region() const;
 
-  // For a kLogAcknowledgement or a kLogPageRequest.
+  // For a kLogAcknowledgement, a kLogPageRequest or a kLogProbe.
   Result<void> handle_acknowledgement(const Frame& frame);
   // Returns the page if the reply has repaired it.
   Result<std::optional<uint64_t>> handle_page_reply(const Frame& frame);
@@ -109,6 +109,7 @@ class LogSender {
   // Precedes each record that stores.
   void reserve_staged_size(uint64_t size);
   void append_marks();
+  void append_probe();
   void begin_record(FrameType type, size_t body_size);
   void append_record(FrameType type, std::span<const std::byte> header,
                      std::span<const std::byte> payload = {});
@@ -136,6 +137,7 @@ class LogSender {
   std::deque<uint64_t> requested_chunks_;  // They differ, and have not been appended.
   PageRequests page_requests_{checksum_};
   LoadMonitor load_{options_.min_busy_batches_per_tick};
+  uint64_t tick_count_ = 0;
   uint64_t transfer_tick_count_ = 0;
   uint64_t silent_tick_count_ = 0;
   uint64_t unacknowledged_tick_count_ = 0;

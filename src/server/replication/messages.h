@@ -24,7 +24,7 @@ struct TicketRecord {
   uint64_t term = 0;
 };
 
-// Without a ticket number, it only asks for the arbiter's run ID.
+// Without a ticket number, it only asks for the arbiter's run ID. The reply repeats its padding.
 struct ArbiterRequest {
   uint64_t claimant_id = 0;
   TicketId ticket{};
@@ -92,6 +92,8 @@ struct PageRecord {
   uint64_t page_index = 0;
   uint64_t expected_sum = 0;  // The sender's.
 };
+
+// A kLogProbe has kProbeSize bytes, and the target returns it before its acknowledgement.
 
 // The last record of a log that the primary ends on purpose.
 struct LogEnd {

@@ -220,10 +220,11 @@ void Replica::consider_handover(const ReplicaStatusFields& backup) {
   const bool is_due = is_move
                           ? !run_->join_log_
                           : tick_count_ - state_.contact_tick > options_.timeout_tick_count * 3 / 4;
-  if (!is_due || backup.has_valid_ticket == 0 || !tickets_.has_valid_ticket() ||
-      run_->has_two_backups_) {
-    return;
-  }
+  // A primary that no host reaches may not reach its arbiter either.
+  const bool has_ticket =
+      is_move ? tickets_.has_valid_ticket()
+              : run_->backup_log_->get_acknowledged_ticket() == tickets_.get_latest_ticket().id;
+  if (!is_due || backup.has_valid_ticket == 0 || !has_ticket || run_->has_two_backups_) return;
   is_cut_off_from_hosts_ = !is_move;
   const std::unique_ptr<LogSender> log = std::move(run_->backup_log_);
   set_role(ReplicaRole::kSuspended,

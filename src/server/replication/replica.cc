@@ -86,6 +86,8 @@ ReplicaStatus Replica::get_status() const {
   if (role_ == ReplicaRole::kUnassigned && record_.is_complete() && record_.term != 0)
     status.history_end = load_latest_position(file_.memory) + 1;
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
+  // A handover needs a valid ticket, and accept_handover() the primary's address and status.
+  if (status.handover_reason != HandoverReason::kNone && !primary_) status.has_valid_ticket = 0;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
   if (status.is_serving()) status.synchronized_bytes = status.required_size;
@@ -130,7 +132,10 @@ void Replica::set_role(ReplicaRole role, std::string_view cause) {
   state_id_ = environment_.generate_id();
   state_ = {.start_tick = tick_count_, .contact_tick = tick_count_};
   if (role != ReplicaRole::kPrimary) run_.reset();
-  if (role != ReplicaRole::kBackup) receiver_.reset();
+  if (role != ReplicaRole::kBackup) {
+    receiver_.reset();
+    primary_.reset();
+  }
   if (role == ReplicaRole::kUnassigned || role == ReplicaRole::kJoining) tickets_.clear_tickets();
 }
 
@@ -168,7 +173,6 @@ bool Replica::begin_run() {
 void Replica::record_host_contact() {
   host_contact_tick_ = tick_count_;
   if (run_) state_.contact_tick = tick_count_;
-  tickets_.resume_claims();
 }
 
 // A replica that no host reaches would serve nobody (rule 4).
@@ -179,8 +183,12 @@ void Replica::exclude_partner(uint64_t process_id) {
       tick_count_ - host_contact_tick_ > options_.get_long_timeout()) {
     return;
   }
-  if (run_) return close_sent_log(run_->backup_log_->get_log_id(), "is slow");
-  close_received_log("the primary is slow");
+  if (run_) {
+    close_sent_log(run_->backup_log_->get_log_id(), "is slow");
+  } else {
+    close_received_log("the primary is slow");
+  }
+  tickets_.resume_claims();
 }
 
 void Replica::repair_superblock() {
@@ -192,7 +200,6 @@ void Replica::repair_superblock() {
 void Replica::handle_tick() {
   report_page_events();
   repair_superblock();
-  const bool was_claiming = tickets_.is_claiming();
   const bool should_poll = tick_count_++ % options_.poll_tick_count == 0;
   peers_.handle_tick(record_.partner_id);
   partner_monitor_.handle_tick(is_paired());
@@ -203,11 +210,6 @@ void Replica::handle_tick() {
   } else if (role_ == ReplicaRole::kSuspended && !tickets_.is_claiming() &&
              tick_count_ - state_.start_tick > options_.timeout_tick_count) {
     tickets_.begin_claims();  // Rule 17: the backup may have failed during the handover.
-  }
-  // Rule 4: a silent partner may be running, and be the only replica that the hosts reach.
-  if (!was_claiming && tickets_.is_claiming() &&
-      tick_count_ - host_contact_tick_ > options_.timeout_tick_count / 2) {
-    tickets_.defer_claims();
   }
   if (should_poll) poll_servers();
 }
@@ -261,14 +263,14 @@ Result<ByteBuffer> Replica::answer_backup_query(const Frame& request) const {
                     is_current ? BackupAnswer::kCurrent : BackupAnswer::kObsolete);
 }
 
-Result<ByteBuffer> Replica::handle_request(const Frame& request) {
+Result<ByteBuffer> Replica::handle_request(const Frame& request, PollConnection* connection) {
   if (request.type == FrameType::kGrowthRequest) return handle_growth_request(request);
-  if (request.type != FrameType::kPromotion) return handle_status_request(request);
+  if (request.type != FrameType::kPromotion) return handle_status_request(request, connection);
   handle_promotion(TRY(decode_message<Promotion>(request.type, request)));
   return encode_status(get_status());
 }
 
-Result<ByteBuffer> Replica::handle_status_request(const Frame& frame) {
+Result<ByteBuffer> Replica::handle_status_request(const Frame& frame, PollConnection* connection) {
   std::string address;
   const auto request =
       TRY(decode_message<StatusRequest>(FrameType::kStatusRequest, frame, address));
@@ -280,6 +282,13 @@ Result<ByteBuffer> Replica::handle_status_request(const Frame& frame) {
     request_handover(HandoverReason::kHostsCutOff);
   }
   ReplicaStatus status = get_status();
+  if (request.process_id == 0 && connection != nullptr) {
+    // Rule 4: a single request also arrives if the host receives nothing from this replica.
+    const uint64_t claimant_id = tickets_.get_claimant_id();
+    if (std::exchange(connection->claimant_id, claimant_id) == claimant_id)
+      tickets_.resume_claims();
+    status.is_claim_deferred = tickets_.is_claim_deferred();
+  }
   status.request_id = request.request_id;
   status.poller_count = environment_.count_pollers();
   status.descriptor_budget = options_.descriptor_budget;
@@ -334,7 +343,7 @@ void Replica::handle_status(const std::string& address, const ReplicaStatus& pee
   if (run_) {
     handle_status_as_primary(address, peer);
   } else {
-    handle_status_as_target(peer);
+    handle_status_as_target(address, peer);
   }
 }
 

@@ -28,6 +28,11 @@ namespace poolfs {
 // A sole file also outranks a partner whose term an unfinished handover or move has raised by 1.
 inline constexpr uint32_t kSoleTermIncrement = 2;
 
+// The state of one connection, on which a request follows the reception of the previous reply.
+struct PollConnection {
+  uint64_t claimant_id = 0;  // Of the claim that the previous status has reported, or 0.
+};
+
 class Replica {
  public:
   // Starts unassigned, whatever `file` says (rule 9). Its memory is empty, or has at least 4 KiB.
@@ -39,8 +44,7 @@ class Replica {
   const PeerTable& get_peers() const { return peers_; }
   // Null unless the role is kPrimary. A host's connection belongs to the run that welcomed it.
   PrimaryRun* get_primary_run() { return run_.get(); }
-  // For each request of a host. A primary then does not hand over (rule 17), and no claim is
-  // deferred (rule 4).
+  // For each request of a host. A primary then does not hand over (rule 17).
   void record_host_contact();
   // Requests queue in this server. Its partner then does not take late replies for a fault.
   void record_overload() { overload_expiry_tick_ = tick_count_ + 2 * options_.timeout_tick_count; }
@@ -90,7 +94,8 @@ class Replica {
   // Thread-safe, so that a host's read waits for no log record.
   Result<ByteBuffer> answer_backup_query(const Frame& request) const;
   // Returns the reply to any other request of pool/protocol/replica_protocol.h.
-  Result<ByteBuffer> handle_request(const Frame& request);
+  // `connection` is null unless the sender may be a host.
+  Result<ByteBuffer> handle_request(const Frame& request, PollConnection* connection = nullptr);
   // For the reply to ReplicaEnvironment::send_request().
   Result<void> handle_reply(const std::string& address, const Frame& reply);
   // The connection to `address` broke. Without this call, a timeout has the same effect.
@@ -126,7 +131,7 @@ class Replica {
   // True if `peer` is to take the place of this replica's partner.
   bool is_replacement(const ReplicaStatusFields& peer) const;
   void poll_servers();
-  Result<ByteBuffer> handle_status_request(const Frame& frame);
+  Result<ByteBuffer> handle_status_request(const Frame& frame, PollConnection* connection);
   void handle_promotion(const Promotion& promotion);
   void handle_status(const std::string& address, const ReplicaStatus& peer);
 
@@ -175,7 +180,7 @@ class Replica {
 
   // backup_role.cc.
   bool is_receiving(uint64_t log_id) const { return receiver_ && log_id == record_.log_id; }
-  void handle_status_as_target(const ReplicaStatusFields& peer);
+  void handle_status_as_target(const std::string& address, const ReplicaStatusFields& peer);
   bool should_withdraw(const ReplicaStatusFields& peer) const;
   void request_handover(HandoverReason reason);
   Result<uint64_t> accept_log(const Frame& record);
@@ -215,7 +220,8 @@ class Replica {
   uint64_t reported_final_mark_count_ = 0;
   uint64_t reported_repair_count_ = 0;
   std::unique_ptr<PrimaryRun> run_;
-  std::unique_ptr<LogReceiver> receiver_;    // Of kJoining and kBackup.
+  std::unique_ptr<LogReceiver> receiver_;  // Of kJoining and kBackup.
+  std::optional<Peer> primary_;            // The sender of that log, once its status has named it.
   std::atomic<uint64_t> backup_log_id_ = 0;  // The log that it receives. 0 unless it is kBackup.
 
   // Cleared by each change of the role.

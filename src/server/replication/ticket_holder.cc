@@ -2,6 +2,9 @@
 
 namespace poolfs {
 
+// For a stalled host to poll a replica twice, and for that to win.
+constexpr uint32_t kHostSearchTickCount = 64;
+
 bool TicketHolder::has_valid_ticket() const {
   return !tickets_.empty() && !is_claiming() && !is_arbiter_silent() &&
          tickets_.back().id.run_id == arbiter_run_id_ &&
@@ -38,7 +41,9 @@ void TicketHolder::clear_tickets() {
 
 void TicketHolder::begin_claims() {
   claimant_id_ = environment_.generate_id();
-  deferral_tick_count_ = 0;
+  // The partner may learn of the log's end one timeout later.
+  deferral_tick_count_ = std::min(options_.timeout_tick_count, kHostSearchTickCount) + kHostSearchTickCount;
+  silent_claim_tick_count_ = 0;
   remaining_delay_tick_count_ = claim_delay_tick_count_;
   poll_arbiter();
 }
@@ -54,14 +59,17 @@ void TicketHolder::select_arbiter(const std::string& address) {
 }
 
 void TicketHolder::send_request(const std::string& address, const TicketId& ticket_id) {
-  environment_.send_request(
-      address, make_frame(FrameType::kArbiterRequest, ArbiterRequest{claimant_id_, ticket_id}));
+  // The reply that precedes a claim also proves that large packets pass in both directions.
+  const std::string padding(is_claiming() && ticket_id == TicketId() ? kProbeSize : 0, ' ');
+  environment_.send_request(address, make_frame(FrameType::kArbiterRequest,
+                                                ArbiterRequest{claimant_id_, ticket_id}, padding));
 }
 
 void TicketHolder::poll_arbiter() {
   if (is_claiming()) {
     remaining_delay_tick_count_ -= std::min(remaining_delay_tick_count_, options_.poll_tick_count);
     deferral_tick_count_ -= std::min(deferral_tick_count_, options_.poll_tick_count);
+    silent_claim_tick_count_ += options_.poll_tick_count;
     for (const Ticket& ticket : tickets_) send_request(ticket.arbiter_address, {});
   } else if (!arbiter_address_.empty()) {
     silent_tick_count_ += options_.poll_tick_count;
@@ -85,6 +93,8 @@ void TicketHolder::discard_unlisted_arbiter() {
 
 void TicketHolder::handle_failed_request(const std::string& address) {
   if (address == arbiter_address_) silent_tick_count_ = options_.get_long_timeout();
+  if (std::ranges::count(tickets_, address, &Ticket::arbiter_address) != 0)
+    silent_claim_tick_count_ = options_.get_long_timeout();
 }
 
 Result<void> TicketHolder::handle_reply(const std::string& address, const Frame& frame) {
@@ -95,6 +105,11 @@ Result<void> TicketHolder::handle_reply(const std::string& address, const Frame&
   }
   if (!is_claiming() || reply.request.claimant_id != claimant_id_) return {};
   if (reply.request.ticket.number == 0) {
+    for (const Ticket& ticket : tickets_) {
+      if (ticket.arbiter_address == address)
+        silent_claim_tick_count_ =
+            ticket.id.run_id == reply.run_id ? 0 : options_.get_long_timeout();
+    }
     if (remaining_delay_tick_count_ != 0) return {};
     // A claim follows a fresh reply, so that a machine that cannot receive never wins (rule 4).
     for (const Ticket& ticket : tickets_) {

@@ -13,7 +13,13 @@ class TicketHolder {
   bool is_empty() const { return tickets_.empty(); }
   const Ticket& get_latest_ticket() const { return tickets_.back(); }
   bool is_claiming() const { return claimant_id_ != 0; }
+  uint64_t get_claimant_id() const { return claimant_id_; }
+  bool is_claim_deferred() const { return is_claiming() && deferral_tick_count_ != 0; }
   bool has_lost() const { return has_lost_; }
+  // False once the claim is lost, or an arbiter has restarted, refuses connections or is silent.
+  bool can_win_claim() const {
+    return !has_lost_ && silent_claim_tick_count_ <= options_.timeout_tick_count;
+  }
   // True if the arbiter answers, and has not restarted since the latest ticket (rule 18).
   bool has_valid_ticket() const;
   // True if an arbiter answers that runs in neither this process nor that of the partner.
@@ -26,10 +32,8 @@ class TicketHolder {
   void replace_tickets(Ticket ticket);
   void clear_tickets();
 
-  // The log must be closed.
+  // The log must be closed. No claim is sent until resume_claims(), or for over a timeout.
   void begin_claims();
-  // After begin_claims(). No claim is sent until resume_claims(), or for the long timeout.
-  void defer_claims() { deferral_tick_count_ = options_.get_long_timeout(); }
   void resume_claims();
   // Each later begin_claims() sends no claim for this long, whether or not a host makes contact.
   void set_claim_delay(uint32_t tick_count) { claim_delay_tick_count_ = tick_count; }
@@ -53,6 +57,7 @@ class TicketHolder {
   uint64_t claimant_id_ = 0;
   bool has_lost_ = false;
   uint32_t deferral_tick_count_ = 0;
+  uint64_t silent_claim_tick_count_ = 0;
   uint32_t claim_delay_tick_count_ = 0;
   uint32_t remaining_delay_tick_count_ = 0;
 

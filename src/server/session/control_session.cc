@@ -121,7 +121,7 @@ Result<ByteBuffer> ControlSession::handle_request(const Frame& request) {
   }
   if (replica_ != nullptr) {
     if (request.type == FrameType::kStatusRequest) replica_->add_address_handler(add_due_address_);
-    return replica_->handle_request(request);
+    return replica_->handle_request(request, &poll_connection_);
   }
   TRY(expect_frame_type(request, FrameType::kStatusRequest));
   return encode_status({{.process_id = process_.arbiter.get_run_id(),

@@ -65,6 +65,7 @@ class ControlSession {
   std::mutex announcement_mutex_;
   std::set<std::string> due_addresses_;
   const AddressHandler add_due_address_;
+  PollConnection poll_connection_;
   StreamBuffer input_;
   uint64_t log_id_ = 0;
 };

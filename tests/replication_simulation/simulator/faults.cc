@@ -64,7 +64,10 @@ Fault::Fault(Cluster& cluster, const FaultKind& kind, ServerMachine& machine,
 }
 
 void Fault::add_to_cut_counts(int increment) {
-  for (const auto& [sender, receiver] : cut_links_) sender->cut_counts[receiver] += increment;
+  constexpr std::array kCountsByMode = {&Node::cut_counts, &Node::reset_counts,
+                                        &Node::size_limit_counts};
+  const auto counts = kCountsByMode.at(static_cast<size_t>(kind_.cut_mode));
+  for (const auto& [sender, receiver] : cut_links_) (sender->*counts)[receiver] += increment;
 }
 
 void Fault::repair_machine() {

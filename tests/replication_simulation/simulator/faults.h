@@ -17,12 +17,16 @@ enum NodeSet : uint8_t {
   kAllNodes = kServers | kHosts,
 };
 
+// What happens to the messages of a cut link. See Node.
+enum class CutMode : uint8_t { kDrop, kReset, kDropLarge };
+
 struct FaultKind {
   const char* name = "";
   ProcessFault process = ProcessFault::kNone;
   FileFault file = FileFault::kNone;
   uint8_t blocked_receivers = 0;  // They receive nothing from the machine.
   uint8_t blocked_senders = 0;    // The machine receives nothing from them.
+  CutMode cut_mode = CutMode::kDrop;
 };
 
 std::span<const FaultKind> list_fault_kinds();

@@ -1,5 +1,7 @@
 #include "replication_simulation/simulator/host_locator.h"
 
+#include "server/replication/replica.h"
+
 namespace poolfs::replication_simulation {
 namespace {
 
@@ -17,27 +19,43 @@ HostLocator::HostLocator(Network& network, ServerMachines& machines, const Node&
       addresses_(addresses),
       on_new_primary_(std::move(on_new_primary)) {
   network_.start_timer(node_, callback_owner_, network_.choose_duration(kFastPollPeriod),
-                       [this] { poll_servers(); });
+                       [this] { handle_timer(); });
 }
 
 bool HostLocator::is_stalled() const {
   return wait_start_time_ && network_.get_time() - *wait_start_time_ > kStallTimeout;
 }
 
+void HostLocator::record_backup_failure() {
+  if (std::exchange(backup_log_id_, 0) != 0) poll_servers();
+}
+
+void HostLocator::handle_timer() {
+  network_.start_timer(node_, callback_owner_, kFastPollPeriod, [this] { handle_timer(); });
+  if (primary_ == nullptr || is_stalled() || network_.get_time() - poll_time_ >= kSlowPollPeriod)
+    poll_servers();
+}
+
 void HostLocator::poll_servers() {
-  network_.start_timer(node_, callback_owner_, kFastPollPeriod, [this] { poll_servers(); });
-  if (primary_ != nullptr && !is_stalled() && network_.get_time() - poll_time_ < kSlowPollPeriod) {
-    return;
-  }
   poll_time_ = network_.get_time();
-  const ByteBuffer request =
-      make_frame(FrameType::kStatusRequest, StatusRequest{.is_stalled = is_stalled()});
-  for (const std::string& address : addresses_) {
-    ServerMachine& machine = machines_.at(address);
-    machine.receive_request(node_, callback_owner_, request, [&](const Result<Frame>& reply) {
-      if (reply) handle_status(machine, decode_status(*reply).value());
-    });
-  }
+  for (const std::string& address : addresses_) poll_server(machines_.at(address), false);
+}
+
+// A poll whose predecessor has no reply uses a new connection, which needs both directions.
+void HostLocator::poll_server(ServerMachine& machine, bool is_padded) {
+  std::shared_ptr<PollConnection> connection = std::exchange(idle_connections_[&machine], {});
+  if (!connection && machine.get_node().is_cut_from(node_)) return;
+  if (!connection) connection = std::make_shared<PollConnection>();
+  const auto handle_reply = [this, &machine, connection, is_padded](const Result<Frame>& reply) {
+    if (!reply) return;
+    idle_connections_[&machine] = connection;
+    const ReplicaStatus status = decode_status(*reply).value();
+    handle_status(machine, status);
+    if (status.is_claim_deferred != 0 && !is_padded) poll_server(machine, true);
+  };
+  machine.receive_request(node_, callback_owner_,
+                          encode_status_request({.is_stalled = is_stalled()}, is_padded),
+                          handle_reply, connection);
 }
 
 void HostLocator::handle_status(ServerMachine& machine, const ReplicaStatus& status) {
@@ -48,7 +66,7 @@ void HostLocator::handle_status(ServerMachine& machine, const ReplicaStatus& sta
     backup_ = &machine;
     backup_log_id_ = status.record.log_id;
   } else if (backup_ == &machine) {
-    record_backup_failure();
+    backup_log_id_ = 0;
   }
   const bool is_primary = status.role == ReplicaRole::kPrimary;
   const bool is_primary_silent = network_.get_time() - primary_status_time_ > kStatusTimeout;

@@ -21,11 +21,13 @@ class HostLocator {
   void begin_wait() { wait_start_time_ = wait_start_time_.value_or(network_.get_time()); }
   void record_progress() { wait_start_time_.reset(); }
   // No request uses the backup until its next status.
-  void record_backup_failure() { backup_log_id_ = 0; }
+  void record_backup_failure();
 
  private:
   bool is_stalled() const;
+  void handle_timer();
   void poll_servers();
+  void poll_server(ServerMachine& machine, bool is_padded);
   void handle_status(ServerMachine& machine, const ReplicaStatus& status);
 
   Network& network_;
@@ -34,6 +36,7 @@ class HostLocator {
   std::vector<std::string> addresses_;
   const Callback on_new_primary_;
   const std::shared_ptr<void> callback_owner_ = std::make_shared<int>();
+  std::map<const ServerMachine*, std::shared_ptr<PollConnection>> idle_connections_;
   Duration poll_time_{};
   std::optional<Duration> wait_start_time_;
   ServerMachine* primary_ = nullptr;

@@ -3,12 +3,19 @@
 namespace poolfs::replication_simulation {
 namespace {
 
-bool is_link_cut(const Node& sender, const Node& receiver) {
-  const auto entry = sender.cut_counts.find(&receiver);
-  return entry != sender.cut_counts.end() && entry->second != 0;
+bool has_fault(const std::map<const Node*, int>& counts, const Node& receiver) {
+  const auto entry = counts.find(&receiver);
+  return entry != counts.end() && entry->second != 0;
 }
 
 }  // namespace
+
+bool Node::is_cut_from(const Node& receiver, size_t message_size) const {
+  return has_fault(cut_counts, receiver) || is_reset_by(receiver) ||
+         (message_size > kSmallMessageSize && has_fault(size_limit_counts, receiver));
+}
+
+bool Node::is_reset_by(const Node& receiver) const { return has_fault(reset_counts, receiver); }
 
 Duration Network::choose_latency() {
   const bool is_delayed = random_.is_one_in(conditions_.anomaly_period);
@@ -27,8 +34,9 @@ void Network::send_reliably(const Node& sender, const Node& receiver, Callback d
   events_.emplace(time_ + choose_latency(), Event{&sender, &receiver, std::move(deliver)});
 }
 
-void Network::send_datagram(const Node& sender, const Node& receiver, Callback deliver) {
-  if (is_link_cut(sender, receiver)) return;
+void Network::send_datagram(const Node& sender, const Node& receiver, size_t size,
+                            Callback deliver) {
+  if (sender.is_cut_from(receiver, size)) return;
   if (random_.is_one_in(conditions_.anomaly_period)) {
     if (random_.is_one_in(2)) return;
     send_reliably(sender, receiver, deliver);
@@ -46,7 +54,7 @@ void Network::run_event() {
   auto entry = events_.extract(events_.begin());
   time_ = entry.key();
   Event& event = entry.mapped();
-  if (event.receiver->is_paused || is_link_cut(*event.sender, *event.receiver)) {
+  if (event.receiver->is_paused || event.sender->is_cut_from(*event.receiver)) {
     blocked_events_.push_back(std::move(event));
   } else {
     event.callback();

@@ -19,12 +19,23 @@ using TraceWriter = std::function<void(std::string_view)>;
 using EventCounts = std::map<std::string, uint64_t, std::less<>>;
 using simulation::Random;
 
+inline constexpr size_t kSmallMessageSize = 1200;
+
 // A machine. It outlives its processes.
 struct Node {
   std::string name;  // Also its address.
   bool is_paused = false;
   // By receiver, the number of faults that block what this node sends.
   std::map<const Node*, int> cut_counts{};
+  // The same for the cuts that also reset this node's end of a connection, and for the faults that
+  // block only messages above kSmallMessageSize.
+  std::map<const Node*, int> reset_counts{};
+  std::map<const Node*, int> size_limit_counts{};
+  // This node's connection for requests to that one is stalled, and its other connections work.
+  const Node* stalled_server = nullptr;
+
+  bool is_cut_from(const Node& receiver, size_t message_size = 0) const;
+  bool is_reset_by(const Node& receiver) const;
 };
 
 struct NetworkConditions {
@@ -52,7 +63,11 @@ class Network {
   // Waits while the link is cut, like TCP.
   void send_reliably(const Node& sender, const Node& receiver, Callback deliver);
   // Is lost if the link is cut.
-  void send_datagram(const Node& sender, const Node& receiver, Callback deliver);
+  void send_datagram(const Node& sender, const Node& receiver, size_t size, Callback deliver);
+  // Is sent at the next retry_blocked_events().
+  void block_message(const Node& sender, const Node& receiver, Callback deliver) {
+    blocked_events_.push_back({&sender, &receiver, std::move(deliver)});
+  }
   // Call this when a pause or a cut has ended.
   void retry_blocked_events();
   // Advances the clock to the next event, and runs it.

@@ -301,22 +301,31 @@ void ServerMachine::add_connection(const Node& client, const std::shared_ptr<Soc
 }
 
 void ServerMachine::receive_request(const Node& client, std::weak_ptr<void> owner,
-                                    ByteBuffer request, ReplyHandler handle_reply) {
+                                    ByteBuffer request, ReplyHandler handle_reply,
+                                    std::shared_ptr<PollConnection> connection) {
+  if (client.stalled_server == &node_) return;
+  if (client.is_reset_by(node_)) {
+    return network_.start_timer(client, std::move(owner), 1us,
+                                [handle_reply] { handle_reply(make_error(ECONNREFUSED)); });
+  }
+  const size_t size = request.size();
   auto deliver_request = [this, &client, owner = std::move(owner), request = std::move(request),
-                          handle_reply = std::move(handle_reply)] {
-    network_.send_datagram(node_, client, [=, reply = handle_request(parse_frame(request))] {
+                          handle_reply = std::move(handle_reply),
+                          connection = std::move(connection)] {
+    const Result<ByteBuffer> reply = handle_request(parse_frame(request), connection.get());
+    network_.send_datagram(node_, client, reply ? reply->size() : 0, [=] {
       if (!owner.expired()) handle_reply(reply.map(parse_frame));
     });
   };
-  network_.send_datagram(client, node_, std::move(deliver_request));
+  network_.send_datagram(client, node_, size, std::move(deliver_request));
 }
 
-Result<ByteBuffer> ServerMachine::handle_request(const Frame& request) {
+Result<ByteBuffer> ServerMachine::handle_request(const Frame& request, PollConnection* connection) {
   if (!process_) return make_error(ECONNREFUSED);
   ++step_count_;
   Result<ByteBuffer> reply = request.type == FrameType::kArbiterRequest
                                  ? process_->context.process->arbiter.handle_request(request)
-                                 : process_->get_driver().handle_request(request);
+                                 : process_->get_driver().handle_request(request, connection);
   if (!reply) network_.record_check(tl::make_unexpected(reply.error()));
   return reply;
 }

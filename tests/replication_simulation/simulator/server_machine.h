@@ -10,6 +10,7 @@
 #include "server/replication/replica_environment.h"
 
 namespace poolfs {
+struct PollConnection;
 struct ReplicaConfiguration;
 struct ServerProcess;
 }  // namespace poolfs
@@ -78,7 +79,7 @@ class ServerMachine {
   std::shared_ptr<Socket> accept_connection(const Node& client, uint64_t control_id = 0);
   // `handle_reply` is not called after `owner` has expired.
   void receive_request(const Node& client, std::weak_ptr<void> owner, ByteBuffer request,
-                       ReplyHandler handle_reply);
+                       ReplyHandler handle_reply, std::shared_ptr<PollConnection> connection = {});
 
  private:
   struct Connection;
@@ -96,7 +97,7 @@ class ServerMachine {
   void maintain_file();
   void add_connection(const Node& client, const std::shared_ptr<Socket>& socket,
                       uint64_t control_id);
-  Result<ByteBuffer> handle_request(const Frame& request);
+  Result<ByteBuffer> handle_request(const Frame& request, PollConnection* connection = nullptr);
 
   Network& network_;
   ServerMachines& machines_;

@@ -48,20 +48,37 @@ Result<size_t> Socket::send_bytes(std::span<const std::byte> bytes, bool /*has_m
 }
 
 void Socket::send_all(std::span<const std::byte> bytes) {
+  if (node_.is_reset_by(peer_node_)) return reset_connection();
   if (const std::shared_ptr<Socket> peer = peer_.lock()) {
     append_to_buffer(peer->in_flight_bytes_, bytes);
     peer->schedule_delivery();
   }
 }
 
+// The peer learns of it when the fault has ended.
+void Socket::reset_connection() {
+  close_socket();
+  is_closed_ = false;
+  in_flight_bytes_.clear();
+  has_peer_closed_ = has_end_arrived_ = is_reset_ = true;
+  schedule_handler();
+}
+
+Callback Socket::make_delivery() {
+  return [weak_socket = weak_from_this()] {
+    if (const auto socket = weak_socket.lock()) socket->deliver_bytes();
+  };
+}
+
 void Socket::schedule_delivery() {
   if (std::exchange(is_delivery_scheduled_, true)) return;
-  network_.send_reliably(peer_node_, node_, [weak_socket = weak_from_this()] {
-    if (const auto socket = weak_socket.lock()) socket->deliver_bytes();
-  });
+  network_.send_reliably(peer_node_, node_, make_delivery());
 }
 
 void Socket::deliver_bytes() {
+  if (is_reset_) return;
+  if (peer_node_.is_cut_from(node_, in_flight_bytes_.size()))
+    return network_.block_message(peer_node_, node_, make_delivery());
   is_delivery_scheduled_ = false;
   Random& random = network_.get_random();
   size_t size = in_flight_bytes_.size();

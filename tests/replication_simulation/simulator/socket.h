@@ -28,6 +28,8 @@ class Socket final : public ByteStream, public std::enable_shared_from_this<Sock
   Result<std::optional<Frame>> receive_frame();
 
  private:
+  void reset_connection();
+  Callback make_delivery();
   void schedule_delivery();
   void deliver_bytes();
   void run_handler();
@@ -38,6 +40,7 @@ class Socket final : public ByteStream, public std::enable_shared_from_this<Sock
   std::weak_ptr<Socket> peer_;
   Callback handler_;
   bool is_closed_ = false;
+  bool is_reset_ = false;
   // These describe what the peer has sent.
   ByteBuffer in_flight_bytes_;
   ByteBuffer unread_bytes_;

@@ -164,10 +164,22 @@ tl::unexpected<Error> ReplicaLocator::describe_servers() const {
 
 void ReplicaLocator::search_primary(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  ++search_count_;
-  for (Server& server : servers_) server.poller.schedule_run();
+  request_polls();
   status_received_.wait_for(lock, stop_token, choose_fast_poll_period(),
                             [this, previous = primary_] { return primary_ != previous; });
+}
+
+void ReplicaLocator::request_polls() {
+  ++search_count_;
+  for (Server& server : servers_) server.poller.schedule_run();
+}
+
+// The log may have ended, and each replica then defers its claim until a host polls it.
+void ReplicaLocator::record_backup_failure() {
+  if (!backup_sockets_.has_log()) return;
+  backup_sockets_.select_log(0);
+  const std::scoped_lock lock(mutex_);
+  request_polls();
 }
 
 std::vector<ServerRoundTrip> ReplicaLocator::list_round_trips() {
@@ -258,7 +270,12 @@ ReplicaLocator::Clock::time_point ReplicaLocator::run_poller(Server& server,
 
 void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_token) {
   ControlClient& client = server.client;
-  Result<ReplicaStatus> status = client.fetch_status({.is_stalled = is_stalled()}, stop_token);
+  const StatusRequest request{.is_stalled = is_stalled()};
+  Result<ReplicaStatus> status = client.fetch_status(request, stop_token);
+  if (status && status->is_claim_deferred != 0) {
+    status = client.exchange_frames(encode_status_request(request, true), stop_token)
+                 .and_then(decode_status);
+  }
   // One slow poll, as after a pause, does not count, and one fast poll outweighs the average.
   const milliseconds round_trip = duration_cast<milliseconds>(
       std::min<Clock::duration>(server.round_trip.get_average(), client.get_latest_wait_time()));

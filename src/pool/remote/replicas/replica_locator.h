@@ -74,7 +74,7 @@ class ReplicaLocator {
     backup_sockets_.return_socket(std::move(socket));
   }
   // No request uses the backup until its next status.
-  void record_backup_failure() { backup_sockets_.select_log(0); }
+  void record_backup_failure();
 
  private:
   struct Server {
@@ -106,6 +106,7 @@ class ReplicaLocator {
   Result<ReplicaStatus> accept_status(Server& server, ReplicaStatus status);
   bool is_pool_replaced() const;
   void set_primary(const Server* server);
+  void request_polls();
   bool should_poll(const Server& server) const;
   uint64_t count_hosts() const;
   std::chrono::milliseconds choose_fast_poll_period() const;
