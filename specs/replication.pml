@@ -1,6 +1,7 @@
 /*
  * One replicated member of src/server/replication: no reply is stale or is lost later, at most one
- * primary is sole, and a primary serves again when the faults have ended. The rules are those of
+ * primary is sole, both files stay current during a resumption, and a primary serves again when the
+ * faults have ended. The rules are those of
  * docs/internals/replication.md, and the inlines have the names of the C++ functions.
  *
  * verify: -DMAX_FAULTS=2
@@ -20,6 +21,9 @@
 #define SERVER_COUNT 3
 #define MAX_FAULTS 1
 #define MAX_REQUESTS 1
+#elif defined(DEFECT_MOVE_IS_NOT_RESUMED)
+#define SERVER_COUNT 3
+#define MAX_REQUESTS 0
 #elif defined(DEFECT_HANDOVER_CLAIMS_TICKET) || defined(DEFECT_HANDOVER_MAKES_SOLE)
 #define MAX_HANDOVERS 1
 #define MAX_REQUESTS 0
@@ -27,7 +31,8 @@
 #define MAX_JOINS 2
 #define MAX_FAULTS 3
 #define MAX_REQUESTS 0
-#elif defined(DEFECT_RESTART_IGNORES_TERM) || defined(DEFECT_RESTART_DOES_NOT_AWAIT_PARTNER)
+#elif defined(DEFECT_RESTART_IGNORES_TERM) || defined(DEFECT_RESTART_DOES_NOT_AWAIT_PARTNER) || \
+    defined(DEFECT_STAGING_KEEPS_TERM)
 #define MAX_FAULTS 3
 #define MAX_REQUESTS 1
 #define MAX_JOINS 0
@@ -53,6 +58,7 @@
 mtype = { UNASSIGNED, JOINING, BACKUP, CANDIDATE, PRIMARY, SUSPENDED, /* Roles. */
           INCOMPLETE, BACKUP_FILE, PAIRED, SOLE,                      /* File states. */
           BEGIN, HANDOVER_BEGIN, EFFECT, BARRIER, TICKET, HANDOVER_END, MOVE_END, /* Records. */
+          STAGED_BEGIN, STAGING_END, COPY_END,
           HELD, LOGGED, CLEAN, QUERIED };                             /* Replies. */
 
 typedef File {
@@ -69,6 +75,8 @@ typedef Server {
   bool is_claiming;
   bool has_proof;              /* A status that allows it to serve is in flight. */
   byte stale_log_id;           /* Of a replaced log, whose BEGIN is in flight. */
+  bool is_staging;
+  byte staged_word;            /* The word after the staged records. */
   /* Of a primary. */
   byte backup = NOBODY;
   byte target = NOBODY;        /* Of its join. */
@@ -76,6 +84,9 @@ typedef Server {
   bool has_two_backups;
   bool is_retiring_backup;
   bool awaits_partner;
+  bool awaits_copy;            /* Of the staged join of a resumption. */
+  bool has_copy_end;           /* In the log of its join. */
+  bool is_guarded;             /* History: it has resumed beside a current file, and that join is open. */
 };
 /* The latest log to a server. */
 typedef Log {
@@ -83,6 +94,7 @@ typedef Log {
   byte id;
   byte acknowledged_ticket;
   byte acknowledged_word;
+  bool has_acknowledged_copy_end;
 };
 typedef Reply {
   mtype kind;                  /* 0 if this element is unused. */
@@ -98,7 +110,7 @@ File files[SERVER_COUNT + 1], old_file;
 Server servers[SERVER_COUNT + 1];
 Log logs[SERVER_COUNT + 1];
 /* By receiver: the kind, a value, and the number of requests or the term. */
-chan records[SERVER_COUNT + 1] = [MAX_REQUESTS + MAX_TICKETS + 3] of { mtype, byte, byte };
+chan records[SERVER_COUNT + 1] = [MAX_REQUESTS + MAX_TICKETS + 4] of { mtype, byte, byte };
 Reply replies[2];
 byte ticket_winners[MAX_TICKETS + 1] = NOBODY;
 byte lost_ticket_mask;         /* Their arbiter has restarted. */
@@ -109,7 +121,6 @@ byte copied_word = 255;
 /* History variables, which no server reads. */
 byte seen_word;
 bool has_lost_file, have_faults_ended;
-byte move_log_id = 255;
 
 hidden byte loop_index, value, count;
 hidden mtype kind;
@@ -121,7 +132,8 @@ hidden mtype kind;
   (servers[s].role == UNASSIGNED || servers[s].role == SUSPENDED || servers[s].is_claiming)
 #define has_ticket(s, t) ((servers[s].ticket_mask & (1 << (t))) != 0)
 #define get_latest_ticket(s) (has_ticket(s, 2) -> 2 : 1)
-#define has_begin(r) (records[r] ? [BEGIN, _, _] || records[r] ? [HANDOVER_BEGIN, _, _])
+#define has_join_begin(r) (records[r] ? [BEGIN, _, _] || records[r] ? [STAGED_BEGIN, _, _])
+#define has_begin(r) (has_join_begin(r) || records[r] ? [HANDOVER_BEGIN, _, _])
 #define is_log_open(s, r) \
   (logs[r].sender == s && (has_begin(r) || (is_receiving(r) && files[r].log_id == logs[r].id)))
 #define has_seen_writes(s) ((files[s].word & seen_word) == seen_word)
@@ -141,22 +153,35 @@ inline clear_records(r) {
 inline close_log(r) {
   if
   :: logs[r].sender == s ->
-     logs[r].sender = NOBODY; logs[r].acknowledged_ticket = 0; logs[r].acknowledged_word = 0
+     logs[r].sender = NOBODY; logs[r].acknowledged_ticket = 0; logs[r].acknowledged_word = 0;
+     logs[r].has_acknowledged_copy_end = false
   :: else
   fi;
   r = NOBODY
 }
 
 inline open_log(r, begin_kind, new_log_id) {
-  servers[r].stale_log_id = (records[r] ? [BEGIN, _, _] -> logs[r].id : servers[r].stale_log_id);
+  servers[r].stale_log_id = (has_join_begin(r) -> logs[r].id : servers[r].stale_log_id);
   clear_records(r);
   logs[r].sender = s; logs[r].id = new_log_id;
   logs[r].acknowledged_ticket = 0; logs[r].acknowledged_word = 0;
+  logs[r].has_acknowledged_copy_end = false;
   records[r] ! begin_kind, s, files[s].term
 }
 
+#ifdef DEFECT_JOIN_IS_NOT_STAGED
+#define can_stage(r) false
+#else
+#define can_stage(r) (is_sole(s) && files[s].partner == r && files[r].state != INCOMPLETE)
+#endif
+
+inline end_join() {
+  servers[s].needs_copy = false; servers[s].awaits_copy = false; servers[s].has_copy_end = false;
+  servers[s].is_guarded = false
+}
+
 inline begin_join(r) {
-  log_count++; open_log(r, BEGIN, 10 * log_count);
+  log_count++; kind = (can_stage(r) -> STAGED_BEGIN : BEGIN); open_log(r, kind, 10 * log_count);
   servers[s].target = r; servers[s].needs_copy = true
 }
 
@@ -168,6 +193,7 @@ inline clear_reply(i) {
 /* The new state ID makes every status and BEGIN in flight obsolete. */
 inline set_role(new_role) {
   servers[s].role = new_role; servers[s].is_retiring_backup = false;
+  servers[s].is_staging = false; servers[s].staged_word = 0;
 #ifndef DEFECT_STALE_STATUS_IS_USED
   servers[s].has_proof = false;
 #endif
@@ -188,7 +214,7 @@ inline clear_tickets() { servers[s].ticket_mask = 0; servers[s].is_claiming = fa
 
 inline end_run() {
   close_log(servers[s].backup); close_log(servers[s].target);
-  servers[s].needs_copy = false; servers[s].has_two_backups = false;
+  end_join(); servers[s].has_two_backups = false;
   servers[s].awaits_partner = false;
   for (loop_index : 0 .. 1) {
     if
@@ -215,7 +241,7 @@ inline become_sole() {
 
 inline adopt_join_target() {
   close_log(servers[s].backup);
-  servers[s].backup = servers[s].target; servers[s].target = NOBODY;
+  servers[s].backup = servers[s].target; servers[s].target = NOBODY; end_join();
   servers[s].has_two_backups = false; servers[s].is_retiring_backup = false;
   store_record(PAIRED, files[s].term, logs[servers[s].backup].id, servers[s].backup)
 }
@@ -283,13 +309,25 @@ inline complete_call(i) {
 #else
 #define waits_for_target(i) (servers[s].has_two_backups && !has_acknowledged(i, servers[s].target))
 #endif
+/* Rules 27 and 28. */
+#if defined(DEFECT_STAGED_COPY_IS_NOT_AWAITED)
+#define waits_for_copy(i) (servers[s].has_copy_end && !has_acknowledged(i, servers[s].target))
+#elif defined(DEFECT_ENDED_COPY_IS_NOT_AWAITED)
+#define waits_for_copy(i) servers[s].awaits_copy
+#else
+#define waits_for_copy(i) \
+  (servers[s].awaits_copy || (servers[s].has_copy_end && !has_acknowledged(i, servers[s].target)))
+#endif
+#define is_file_current(r) (files[r].state != INCOMPLETE && has_seen_writes(r))
+#define assert_guard(p) assert(!servers[p].is_guarded || has_lost_file || is_file_current(servers[p].target))
 #define is_released(i) (replies[i].kind == HELD && !replies[i].needs_append && \
-  (is_sole(s) -> !servers[s].awaits_partner \
+  (is_sole(s) -> !servers[s].awaits_partner && !waits_for_copy(i) \
                : has_acknowledged(i, servers[s].backup) && !waits_for_target(i)))
 #define is_confirmed(i) ((replies[i].kind == LOGGED && has_acknowledged(i, s)) || \
   (replies[i].kind == CLEAN && is_current(s, replies[i].log_id)))
 #define REPLY_STEPS(i) \
-  :: d_step { replies[i].server == s && (is_released(i) || is_confirmed(i)) -> complete_call(i) } \
+  :: d_step { replies[i].server == s && (is_released(i) || is_confirmed(i)) -> \
+       complete_call(i); assert_guard(s) } \
   :: d_step { replies[i].kind == QUERIED && is_clean(s) && \
        replies[i].log_id == logs[servers[s].backup].id -> \
        replies[i].word = files[s].word; complete_call(i) }
@@ -341,11 +379,30 @@ inline apply_record() {
   records[s] ? kind, value, count;
   if
   :: kind == BEGIN -> accept_log(logs[s].id); servers[logs[s].sender].awaits_partner = false
+  :: kind == STAGED_BEGIN ->
+     end_run(); clear_tickets(); set_role(JOINING);
+#ifndef DEFECT_STAGING_KEEPS_TERM
+     files[s].term = (files[s].term + 2 > count -> files[s].term : count - 2);
+#endif
+     store_record(BACKUP_FILE, files[s].term, logs[s].id, value);
+     servers[s].is_staging = true; servers[s].staged_word = files[s].word;
+     servers[logs[s].sender].awaits_partner = false
+  :: kind == STAGING_END || kind == COPY_END ->
+     files[s].word = (servers[s].is_staging -> servers[s].staged_word : files[s].word);
+     servers[s].is_staging = false; servers[s].staged_word = 0;
+     files[s].state = (kind == COPY_END -> BACKUP_FILE : INCOMPLETE); files[s].term = count;
+     servers[logs[s].sender].awaits_copy = false;
+     logs[s].has_acknowledged_copy_end = (kind == COPY_END && logs[s].sender != NOBODY)
   :: kind == HANDOVER_BEGIN && servers[s].is_claiming -> clear_records(s)
   :: kind == HANDOVER_BEGIN && !servers[s].is_claiming ->
      set_role(BACKUP); store_record(BACKUP_FILE, count, logs[s].id, value)
   :: kind == EFFECT || kind == BARRIER ->
-     files[s].word = (kind == EFFECT -> value : files[s].word); acknowledge_requests();
+     if
+     :: kind == EFFECT && servers[s].is_staging -> servers[s].staged_word = value
+     :: kind == EFFECT && !servers[s].is_staging -> files[s].word = value
+     :: else
+     fi;
+     acknowledge_requests();
      assert(!is_sole(s) || has_seen_writes(s))
   :: kind == TICKET ->
      servers[s].role = BACKUP; servers[s].ticket_mask = 1 << value;
@@ -354,7 +411,7 @@ inline apply_record() {
   :: kind == HANDOVER_END -> accept_handover()
   :: kind == MOVE_END -> withdraw_replica()
   fi;
-  skip
+  assert_guard(logs[s].sender)
 }
 
 inline close_sent_log(r) {
@@ -364,7 +421,7 @@ inline close_sent_log(r) {
      value = (r == servers[s].backup || servers[s].has_two_backups);
      if
      :: r == servers[s].target || servers[s].has_two_backups ->
-        close_log(servers[s].target); servers[s].needs_copy = false
+        close_log(servers[s].target); end_join()
      :: else
      fi;
      if
@@ -421,6 +478,20 @@ inline add_ticket() {
 #define is_preferred(p) (files[s].state != INCOMPLETE && files[p].state != INCOMPLETE && \
   files[s].term == files[p].term && files[s].is_unverified != files[p].is_unverified -> \
   files[p].is_unverified : files[s].state == PAIRED && files[p].term <= files[s].term)
+/* The sum stands for the XOR of the two IDs. */
+#define combine_log_ids(first, second) (100 + (first) + (second))
+#if SERVER_COUNT > 2 && !defined(DEFECT_MOVE_IS_NOT_RESUMED)
+#define awaits_withdrawals(primary, first) (files[primary].state == PAIRED && \
+  (servers[primary].role == UNASSIGNED || servers[primary].is_claiming) && \
+  can_accept_log(first) && can_accept_log(3 - primary - first) && files[primary].log_id == \
+  combine_log_ids(files[first].log_id, files[3 - primary - first].log_id))
+#define get_move_rank(p) (files[p].state == INCOMPLETE -> 0 : files[p].term)
+#define may_resume_move(p) (awaits_withdrawals(s, p) && servers[p].role == UNASSIGNED && \
+  servers[3 - s - p].role == UNASSIGNED && get_move_rank(p) >= get_move_rank(3 - s - p))
+#else
+#define awaits_withdrawals(primary, first) false
+#define may_resume_move(p) false
+#endif
 #define may_serve_without(p) (files[s].state == SOLE -> \
   servers[s].role == UNASSIGNED && is_older(p) && can_accept_log(p) && \
     (files[s].partner == p || (files[p].partner == s && files[p].term == files[s].term)) : \
@@ -430,14 +501,17 @@ inline add_ticket() {
 #define may_withdraw(p) false
 #else
 #define may_withdraw(p) (servers[s].role != PRIMARY && servers[s].is_claiming && \
-  servers[p].is_claiming && files[p].log_id == files[s].log_id + (servers[s].role == SUSPENDED))
+  ((servers[p].is_claiming && files[p].log_id == files[s].log_id + (servers[s].role == SUSPENDED)) || \
+   (files[s].partner == p && awaits_withdrawals(p, s))))
 #endif
 
 inline serve_without(p) {
   value = (servers[s].role == UNASSIGNED);
+  count = (files[s].state == PAIRED && is_file_current(p));
   become_sole();
   if
-  :: value && can_accept_log(p) -> begin_join(p)
+  :: value && can_accept_log(p) ->
+     begin_join(p); servers[s].awaits_copy = can_stage(p); servers[s].is_guarded = count
   :: value && !can_accept_log(p) -> servers[s].target = p /* It refuses the log. */
   :: else
   fi;
@@ -476,7 +550,7 @@ inline share_ticket(p) {
 #else
   servers[s].has_two_backups = true; files[s].term++;
 #ifndef DEFECT_MOVE_KEEPS_LOG_ID
-  log_count++; files[s].log_id = 10 * log_count; move_log_id = files[s].log_id;
+  files[s].log_id = combine_log_ids(logs[servers[s].backup].id, logs[p].id);
 #endif
   append_record(p, TICKET, get_latest_ticket(s), files[s].term);
 #endif
@@ -500,9 +574,19 @@ end:
        (is_sole(s) -> can_accept_log(p) : servers[s].backup != NOBODY && servers[s].backup != p &&
          servers[p].role == UNASSIGNED && files[p].state == INCOMPLETE) ->
        join_count++; begin_join(p) }
-  :: d_step { is_sole(s) && is_copy_complete(p) && ticket_count < MAX_TICKETS ->
+  /* The staged size is exceeded, or the transfer takes too long. Neither follows a paired record. */
+  :: d_step { servers[s].target == p && servers[s].needs_copy && servers[p].is_staging &&
+       len(records[p]) == 0 && !servers[s].is_guarded ->
+       append_record(p, STAGING_END, 0, files[s].term); skip }
+  :: d_step { servers[s].target == p && servers[s].awaits_copy && !servers[s].is_guarded ->
+       servers[s].awaits_copy = false }
+  :: d_step { is_sole(s) && is_copy_complete(p) && !servers[s].has_copy_end ->
+       servers[s].has_copy_end = true; append_record(p, COPY_END, 0, files[s].term - 1); skip }
+  :: d_step { is_sole(s) && servers[s].target == p && logs[p].sender == s &&
+       logs[p].has_acknowledged_copy_end && ticket_count < MAX_TICKETS ->
        adopt_join_target(); add_ticket() }
 #if SERVER_COUNT > 2
+  :: d_step { may_resume_move(p) -> files[s].partner = p; serve_without(p) }
   :: d_step { is_copy_complete(p) && has_latest_ticket(servers[s].backup) &&
        !servers[s].has_two_backups && !servers[s].is_retiring_backup -> share_ticket(p) }
   :: d_step { servers[s].has_two_backups && servers[s].target == p && has_latest_ticket(p) &&
@@ -607,9 +691,7 @@ end:
   od
 }
 
-#define is_move_unfinished \
-  (files[0].log_id == move_log_id || files[1].log_id == move_log_id || files[2].log_id == move_log_id)
-#define may_need_operator (fault_count > 1 && (has_lost_file || is_move_unfinished))
+#define may_need_operator (fault_count > 1 && has_lost_file)
 
 init {
   atomic {
