@@ -42,7 +42,8 @@ void TicketHolder::clear_tickets() {
 void TicketHolder::begin_claims() {
   claimant_id_ = environment_.generate_id();
   // The partner may learn of the log's end one timeout later.
-  deferral_tick_count_ = std::min(options_.timeout_tick_count, kHostSearchTickCount) + kHostSearchTickCount;
+  deferral_tick_count_ =
+      std::min(options_.timeout_tick_count, kHostSearchTickCount) + kHostSearchTickCount;
   silent_claim_tick_count_ = 0;
   remaining_delay_tick_count_ = claim_delay_tick_count_;
   poll_arbiter();
