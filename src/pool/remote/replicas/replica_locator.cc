@@ -179,6 +179,9 @@ void ReplicaLocator::record_backup_failure() {
   if (!backup_sockets_.has_log()) return;
   backup_sockets_.select_log(0);
   const std::scoped_lock lock(mutex_);
+  // A primary also ignores routes while its join is behind, and each status selects the log again.
+  if (Clock::now() - backup_failure_time_ < kSlowPollPeriod) return;
+  backup_failure_time_ = Clock::now();
   request_polls();
 }
 

@@ -129,6 +129,7 @@ class ReplicaLocator {
   std::mutex mutex_;
   std::condition_variable_any status_received_;
   uint64_t search_count_ = 0;
+  Clock::time_point backup_failure_time_;  // Of the latest one that has caused polls.
   MemberIdentity identity_;
   Result<void> identity_check_;  // The first mismatch.
   const Server* primary_ = nullptr;

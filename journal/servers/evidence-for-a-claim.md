@@ -1,0 +1,37 @@
+# What a replica must prove before it wins
+
+## The problem
+
+Any small packet, in one direction, counted as proof that a replica can serve. A machine with [a wrong MTU](../bugs/machine-without-large-packets-keeps-or-wins-roles.md),
+or behind [a rejecting firewall](../bugs/reset-log-lets-unreachable-primary-win.md), therefore won against its healthy partner, and then had the only copy.
+The simulator listed 17 faults by hand, and had neither resets nor size limits.
+
+The missing invariant: a replica wins only after large packets have passed in both directions, to the arbiter and to a host.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who notices a link without large packets? | The backup, from the log's size in the primary's status | An idle log has no large record, although reads fail |
+| | Probes of 9 KiB in the log, which the target returns (chosen) | The existing timeout for acknowledgements does the rest. A probe at the log's start keeps the faulty machine from catching up, and from taking the role back |
+| What counts as contact with a host? | Any request after the log has ended | Requests also arrive in a cut of one direction |
+| | Only a delivered reply to a batch | A claiming primary delivers none, and an overloaded one would hand over |
+| | A field in the request that repeats the claim's ID | Hosts of level 1 lack it, so each stop of a rolling upgrade would pause them for 2 s |
+| | A second request on the same connection (chosen) | It needs nothing new from a host. The status between both is padded, and so is the second request |
+| How long does a claim wait without hosts? | Five timeouts, as before | It hung the tests that kill a server under a timeout of an hour, and would leave such a pool without a primary for five |
+| | 1.6 s more than the timeout, and at most 3.2 s (chosen) | The partner may learn of the log's end one timeout later |
+
+## Wrong guesses
+
+The plan deferred every claim and left rule 8 alone. But a candidate withdrew 100 ms after it saw its primary claim, and the primary then served without any proof.
+With deferred claims that would have been the usual outcome. A candidate now withdraws only if it has lost, or its arbiter has restarted, refuses connections, or is silent for a timeout.
+
+The plan padded only the messages to the arbiter. In the simulator, a machine whose large packets reach only the arbiter needs the padded status as well.
+
+Without a prompt poll, each failover took the hosts' stall timeout of 100 ms. The partner then counted as silent, and three such failovers excluded it under rule 22.
+A host now polls when its connection to the backup fails, at most once a second.
+
+## The simulator
+
+`ReplicaCutTest` cuts the primary or the backup from each subset of partner, arbiter and hosts, in each direction, by dropping, by resets, or by a size limit. It also cuts the arbiter a second earlier.
+That is 224 cases for each mode. Each requires continuous service from 3.5 s on, and that the loss of a machine that hosts cannot use loses nothing.
