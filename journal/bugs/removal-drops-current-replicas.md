@@ -10,6 +10,6 @@ The old machines did not serve their current files, and advised to remove them. 
 **Fix.** Two rules, which [the table hides no file](../servers/table-hides-no-file.md) explains. `decide_move_step()` drops a site only after the other sites have reported a primary with every confirmed change.
 A server starts each replica that it has a file of, and only rule 24 removes it. No message advises the removal of a replica any more.
 
-**Test.** `tests/regressions/machines/power_loss_during_removal_drops_current_replicas.py`.
+**Test.** `tests/regressions/machines/power_loss_during_removal_drops_current_replicas.py`, and `MachineChangeSimulationTest`.
 
 **Cost.** A start tests 255 file names, and a returning machine reads its outdated files before it removes them.

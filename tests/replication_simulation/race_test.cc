@@ -98,18 +98,17 @@ TEST_F(ReplicaRaceTest, TargetWithoutATicketLacksNoConfirmedWriteOnceItsCopyHasE
 }
 
 TEST_F(ReplicaRaceTest, SolePrimaryJoinsNoLeavingReplicaButItsPartner) {
-  const auto schedule_assignment = [](ServerMachine& machine, const char* peer_address,
-                                      bool is_leaving) {
-    machine.schedule_assignment(
-        {.peer_address = peer_address, .table_version = 1, .is_leaving = is_leaving}, 0ms,
-        [] { return false; });
+  const auto set_assignment = [](ServerMachine& machine, const char* peer_address,
+                                 bool is_leaving) {
+    machine.set_assignment(
+        {.peer_address = peer_address, .table_version = 1, .is_leaving = is_leaving});
   };
   ServerMachine& third = cluster_.add_replica("server0");
   wait_for_role(third, ReplicaRole::kJoining);
   third.stop_process();
-  schedule_assignment(primary_, "server1", false);
-  schedule_assignment(backup_, "server0", true);
-  schedule_assignment(third, "server0", true);
+  set_assignment(primary_, "server1", false);
+  set_assignment(backup_, "server0", true);
+  set_assignment(third, "server0", true);
   expect_success(cluster_.run_for(kLongFaultDuration));
   backup_.stop_process();
   third.start_process();

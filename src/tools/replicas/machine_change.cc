@@ -335,13 +335,8 @@ class MachineChanger {
 
   bool is_pool_redundant() const {
     const std::vector<MemberReport> members = fetch_partition_reports(table_, key_);
-    // With an earlier table, a pair may have a removed machine as its arbiter.
-    const auto member = std::ranges::find_if_not(members, [&](const MemberReport& report) {
-      return report.is_redundant() && report.find_primary()->is_leaving == 0 &&
-             report.find_backup()->is_leaving == 0 &&
-             std::min(report.find_primary()->table_version, report.find_backup()->table_version) >=
-                 table_.get_version();
-    });
+    const auto member = std::ranges::find_if_not(
+        members, [this](const MemberReport& report) { return is_settled(report, table_); });
     if (member == members.end()) return true;
     wait_for_next_poll(
         fmt::format("waiting until partition {} is redundant", member - members.begin()));

@@ -14,8 +14,6 @@
 namespace poolfs {
 namespace {
 
-constexpr std::chrono::seconds kCreationDelay{1};
-
 std::optional<SocketAddress> find_local_address(const std::string& address) {
   const auto candidates = resolve_address(replace_port(address, 0));
   for (const SocketAddress& candidate : candidates.value_or(std::vector<SocketAddress>())) {
@@ -41,8 +39,6 @@ Result<std::set<uint64_t>> list_empty_processes(const RingOptions& ring,
                                exchange_machine_tables(ring.machines, key, {}));
 }
 
-// Listed machines may have been removed from a pool, of which another listed machine has just lost
-// its files. The delay lets that pool's other machines send it their table.
 Result<void> create_first_member(const RingOptions& ring,
                                  const std::vector<MemberAddresses>& members,
                                  const std::filesystem::path& path, const TokenKey& key) {

@@ -168,4 +168,13 @@ MoveStep decide_move_step(const MachineTable& table, uint32_t partition_index,
   return {awaits_arbiter ? MoveAction::kAwaitArbiter : MoveAction::kWait, assignment};
 }
 
+// With an earlier table, a pair may have a removed machine as its arbiter.
+bool is_settled(const MemberReport& member, const MachineTable& table) {
+  const auto follows_table = [&](const ReplicaStatus* status) {
+    return status->is_leaving == 0 && status->table_version >= table.get_version();
+  };
+  return member.is_redundant() && follows_table(member.find_primary()) &&
+         follows_table(member.find_backup());
+}
+
 }  // namespace poolfs

@@ -55,4 +55,7 @@ struct MoveStep {
 MoveStep decide_move_step(const MachineTable& table, uint32_t partition_index,
                           const MemberReport& member, const MachineChange& change);
 
+// True if the partition is redundant on the sites of `table`, and both replicas follow that table.
+bool is_settled(const MemberReport& member, const MachineTable& table);
+
 }  // namespace poolfs

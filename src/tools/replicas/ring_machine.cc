@@ -197,7 +197,9 @@ bool RingMachine::try_remove_replica(RunningReplica& replica) {
   if (now < *replica.removal_time) return false;
   const MemberReport member =
       fetch_partition_report(table_, replica.partition_index, key_, {.is_from_server = true});
-  if (!can_remove_replica(*status, member) || !replica.service->try_stop_server(status->state_id))
+  if (!can_remove_replica(*status, own_machine_, table_.partitions[replica.partition_index],
+                          member) ||
+      !replica.service->try_stop_server(status->state_id))
     return false;
   group_.remove_service(replica.service);
   const auto path = get_replica_path(common_options_.path, replica.file_index);

@@ -54,14 +54,35 @@ bool can_create_file_from(const ReplicaStatusFields& peer, const ReplicaAssignme
          (peer.role == ReplicaRole::kPrimary || peer.role == ReplicaRole::kBackup);
 }
 
-bool can_remove_replica(const ReplicaStatusFields& status, const MemberReport& member) {
-  if (status.is_leaving == 0 || !status.is_idle() || member.get_copy_count() != 2) return false;
-  if (status.is_restored != 0 && status.record.is_complete()) return false;  // It may be a backup.
-  const ReplicaStatus& primary = *member.find_primary();
+bool can_remove_replica(const ReplicaStatusFields& status, const std::string& machine,
+                        const PartitionAssignment& assignment, const MemberReport& member) {
+  const ReplicaStatus* primary = member.find_primary();
+  if (status.is_leaving == 0 || !status.is_idle() || primary == nullptr ||
+      !check_same_member(primary->identity, status)) {
+    return false;
+  }
+  const bool is_incomplete = status.record.state == FileState::kIncomplete;
+  if (status.is_restored != 0 && !is_incomplete) return false;  // It may be an operator's backup.
   // After a forced promotion, a file with a later term may have the only copy of some changes.
-  return check_same_member(primary.identity, status) &&
-         (status.record.state == FileState::kIncomplete ||
-          status.record.term <= primary.record.term);
+  if (member.get_copy_count() == 2)
+    return is_incomplete || status.record.term <= primary->record.term;
+  // The second copy cannot start while this replica runs on its machine.
+  return std::ranges::count(assignment.replicas, machine, &ReplicaSite::machine) != 0 &&
+         primary->record.state == FileState::kSole && status.record.term < primary->record.term;
+}
+
+std::vector<std::string> list_missing_partners(const ReplicaStatusFields& status,
+                                               const std::string& machine,
+                                               const MachineTable& table) {
+  std::vector<std::string> machines;
+  if (!status.is_serving() || status.backup_log_id != 0 || status.join_log_id != 0 ||
+      !table.is_recorded() || status.identity.member_index >= table.partitions.size()) {
+    return machines;
+  }
+  for (const ReplicaSite& site : table.partitions[status.identity.member_index].replicas) {
+    if (site.machine != machine) machines.push_back(site.machine);
+  }
+  return machines;
 }
 
 // A machine that does not answer may have a pool, so all must answer.
@@ -81,7 +102,8 @@ Result<std::set<uint64_t>> check_absence_of_pool(std::span<const std::string> ma
   }
   for (size_t index = 0; index < machines.size(); ++index) {
     const Result<MachineMessage>& reply = replies[index];
-    if (reply && reply->pool_id != 0) return make_obstacle(machines[index], "belongs to a pool");
+    if (reply && reply->pool_id != 0)
+      return make_obstacle(machines[index], "has a moved file or the table of a pool");
     // A server of level 0 has no other files than those of `members`.
     if (!reply && reply.error().code != EPROTONOSUPPORT)
       return make_obstacle(machines[index], "does not answer");

@@ -16,6 +16,10 @@ namespace poolfs {
 
 // A host that cannot reach the replica that stays learns the new address from the leaving one.
 inline constexpr std::chrono::milliseconds kRemovalDelay{500};
+// Listed machines may have been removed from a pool, of which another listed machine has just lost
+// its files. A creation leaves that pool's other machines the time to send that one their table.
+inline constexpr std::chrono::milliseconds kCreationDelay{1000};
+inline constexpr std::chrono::milliseconds kPartnerPollPeriod = kCreationDelay / 5;
 
 // The partition of each existing file of a machine, by the file's index. It is empty unless the
 // file's superblock is intact, and is that of a replica of the table's pool.
@@ -39,9 +43,16 @@ std::vector<std::string> list_arbiter_machines(const MachineTable& table,
 // For a replica with `assignment` whose file is absent or damaged.
 bool can_create_file_from(const ReplicaStatusFields& peer, const ReplicaAssignment& assignment);
 
-// Rule 24. Fetch `member` after `status`, and remove the file only if its state ID is unchanged
-// afterwards, which proves that the two copies are other replicas.
-bool can_remove_replica(const ReplicaStatusFields& status, const MemberReport& member);
+// Rule 24, for a replica on `machine`. Fetch `member` after `status`, and remove the file only if
+// its state ID is unchanged afterwards, which proves that the copies are other replicas.
+bool can_remove_replica(const ReplicaStatusFields& status, const std::string& machine,
+                        const PartitionAssignment& assignment, const MemberReport& member);
+
+// Returns the other machines of the partition if `status` is that of a primary without a target.
+// They may have lost their tables.
+std::vector<std::string> list_missing_partners(const ReplicaStatusFields& status,
+                                               const std::string& machine,
+                                               const MachineTable& table);
 
 // Fails with EAGAIN, and names the obstacle, unless each replica of `members` reports that it has
 // no file, and each of `machines` has replied that it has no pool. Returns the IDs of the

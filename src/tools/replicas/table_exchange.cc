@@ -2,30 +2,12 @@
 
 #include "common/thread/interruptible_sleep.h"
 #include "pool/remote/replicas/machine_client.h"
+#include "tools/replicas/site_plan.h"
 
 namespace poolfs {
 namespace {
 
 constexpr std::chrono::milliseconds kTablePollPeriod{500};
-// Far less than the delay of a pool's creation.
-constexpr std::chrono::milliseconds kPartnerPollPeriod{200};
-
-std::vector<std::string> list_missing_partners(const MachineTable& table,
-                                               const std::string& own_machine,
-                                               ReplicaGroup& group) {
-  std::set<std::string> machines;
-  for (const auto& service : group.list_services()) {
-    const std::optional<ReplicaStatus> status = service->get_status();
-    if (!status || !status->is_serving() || status->backup_log_id != 0 ||
-        status->join_log_id != 0 || status->identity.member_index >= table.partitions.size()) {
-      continue;
-    }
-    for (const ReplicaSite& site : table.partitions[status->identity.member_index].replicas) {
-      if (site.machine != own_machine) machines.insert(site.machine);
-    }
-  }
-  return {machines.begin(), machines.end()};
-}
 
 }  // namespace
 
@@ -51,9 +33,13 @@ void inform_empty_partners(MachineRecord& record, ReplicaGroup& group, const Tok
   pthread_setname_np(pthread_self(), "table-sender");
   while (sleep_unless_stopped(kPartnerPollPeriod, stop_token)) {
     const MachineTable table = record.get_table();
-    if (!table.is_recorded()) continue;
-    for (const std::string& machine :
-         list_missing_partners(table, record.get_own_machine(), group)) {
+    std::set<std::string> machines;
+    for (const auto& service : group.list_services()) {
+      const std::vector<std::string> partners = list_missing_partners(
+          service->get_status().value_or(ReplicaStatus()), record.get_own_machine(), table);
+      machines.insert(partners.begin(), partners.end());
+    }
+    for (const std::string& machine : machines) {
       const auto reply = exchange_machine_table(machine, key, {}, stop_token);
       if (reply && reply->pool_id == 0)
         std::ignore = exchange_machine_table(machine, key, table, stop_token);

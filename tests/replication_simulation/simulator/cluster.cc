@@ -29,10 +29,14 @@ Cluster::Cluster(uint64_t seed, ClusterOptions options, TraceWriter write_trace)
     arbiter_addresses_.push_back(fmt::format("arbiter{}", arbiter_addresses_.size()));
     add_machine(arbiter_addresses_.back(), "");
   }
-  const std::vector<std::string> addresses = {"server0", "server1"};
+  std::vector<std::string> addresses = {"server0", "server1"};
   add_machine(addresses[0], addresses[1]).format_file();
   add_machine(addresses[1], addresses[0]);
   for (auto& [address, machine] : machines_) machine.start_process();
+  for (size_t count = 0; count < options_.spare_count; ++count) {
+    addresses.push_back(fmt::format("server{}", addresses.size()));
+    add_machine(addresses.back(), addresses[0]);
+  }
   for (const HostOptions& host : options_.hosts) {
     hosts_.emplace_back(network_, machines_, workload_, addresses, host);
   }

@@ -13,6 +13,7 @@ struct ClusterOptions {
   bool has_preferred_primary = false;
   bool is_durable = false;
   size_t arbiter_count = 1;
+  size_t spare_count = 0;  // Further machines, which the hosts know, and which are not started.
   std::vector<HostOptions> hosts{{40ms, false}, {40ms, true}, {60ms, true, true}};
 };
 
@@ -31,6 +32,7 @@ class Cluster {
   Network& get_network() { return network_; }
   ServerMachines& get_machines() { return machines_; }
   std::list<Host>& get_hosts() { return hosts_; }
+  const Workload& get_workload() const { return workload_; }
   // No fault cuts this node off.
   const Node& get_operator_node() const { return operator_node_; }
   // Starts a machine without a file.

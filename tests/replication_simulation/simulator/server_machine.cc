@@ -5,6 +5,7 @@
 #include "replication_simulation/simulator/durable_storage.h"
 #include "replication_simulation/simulator/simulated_driver.h"
 #include "server/session/host_session.h"
+#include "tools/replicas/site_plan.h"
 
 namespace poolfs::replication_simulation {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 // Longer than the hosts' poll period, as for a pool of a real size.
 constexpr Duration kFirstAllocationTime = 400ms;
 constexpr Duration kMaxExtensionTime = 200ms;
-constexpr Duration kRemovalDelay = 500ms;  // As in RingMachine.
 constexpr size_t kDirtyFlagIndex = to_integer(kDirtyFlagOffset) / sizeof(Word);
 constexpr PoolOffset kChecksumAddress = get_high_water_mark_address(0);
 
@@ -66,7 +66,8 @@ std::optional<ReplicaStatus> ServerMachine::get_status() const {
 }
 
 void ServerMachine::start_process() {
-  if (process_ || is_removed_) return;
+  is_started_ = true;
+  if (process_ || (select_site_ && !select_site_())) return;
   network_.write_trace(node_.name, "starts");
   if (is_file_damaged_) file_.clear();
   start_server(
@@ -150,6 +151,7 @@ Result<void> ServerMachine::start_storage(ReplicaConfiguration& configuration) {
 
 // Destroying a session has effects that a killed process must not have.
 void ServerMachine::stop_process() {
+  is_started_ = false;
   if (process_ && has_replica()) process_->get_driver().disable_output();
   process_.reset();
   if (storage_) storage_->stop_log();
@@ -170,42 +172,26 @@ void ServerMachine::handle_tick() {
     replica.exclude_partner(replica.get_status().partner_process_id);
   });
   if (can_grow()) extend_file();
-  follow_assignment();
-  if (process_ && (file_.empty() || is_file_damaged_)) maintain_file();
+  if (file_.empty() || is_file_damaged_) maintain_file();
 }
 
-void ServerMachine::schedule_assignment(ReplicaAssignment assignment, Duration delay,
-                                        std::function<bool()> has_two_copies) {
-  next_assignment_ = std::move(assignment);
-  assignment_time_ = network_.get_time() + delay;
-  has_two_copies_ = std::move(has_two_copies);
+void ServerMachine::set_assignment(const ReplicaAssignment& assignment) {
+  assignment_ = assignment;
+  if (process_) process_->get_driver().set_assignment(assignment_);
 }
 
-void ServerMachine::follow_assignment() {
-  if (next_assignment_ && network_.get_time() >= assignment_time_) {
-    assignment_ = *std::exchange(next_assignment_, {});
-    process_->get_driver().set_assignment(assignment_);
-  }
-  if (!assignment_.is_leaving || !get_status()->is_idle())
-    removal_time_ = network_.get_time() + kRemovalDelay;
-  if (network_.get_time() < removal_time_ || !has_two_copies_()) {
-    return;
-  }
+void ServerMachine::remove_replica() {
   stop_process();
   replace_file({});
-  is_removed_ = true;
-  network_.write_trace(node_.name, "has removed its replica");
-  network_.count_event("has removed its replica");
+  is_started_ = true;
 }
 
 // Like ReplicaService::maintain_replica(). The restarted server keeps its arbiter.
 void ServerMachine::maintain_file() {
-  const auto has_role = [this](const Peer& peer) {
-    if (assignment_.is_leaving || peer.status->table_version > assignment_.table_version)
-      return false;
-    return peer.status->role == ReplicaRole::kPrimary || peer.status->role == ReplicaRole::kBackup;
+  const auto is_source = [this](const Peer& peer) {
+    return can_create_file_from(*peer.status, assignment_);
   };
-  if (std::ranges::none_of(process_->get_driver().list_responsive_peers(), has_role)) return;
+  if (std::ranges::none_of(process_->get_driver().list_responsive_peers(), is_source)) return;
   remaining_allocation_time_ -= kTickPeriod;
   if (remaining_allocation_time_ > 0s) return;
   const std::shared_ptr<ServerProcess> shared_state = process_->context.process;
@@ -218,6 +204,7 @@ void ServerMachine::maintain_file() {
   store_replica_record(get_memory(),
                        {.state = FileState::kIncomplete, .replica_id = network_.generate_id()});
   network_.write_trace(node_.name, "has prepared an incomplete file");
+  is_started_ = true;
   start_server(shared_state);
 }
 

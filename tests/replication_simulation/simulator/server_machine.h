@@ -40,6 +40,8 @@ class ServerMachine {
   Node& get_node() { return node_; }
   const std::string& get_address() const { return node_.name; }
   bool has_replica() const { return !options_.replica.peer_address.empty(); }
+  // True while its process exists, also without a server.
+  bool is_started() const { return is_started_; }
   bool is_running() const { return process_ != nullptr; }
   // Empty unless a replica is running.
   std::optional<ReplicaStatus> get_status() const;
@@ -51,6 +53,7 @@ class ServerMachine {
   void stop_process();
   void close_received_logs();
 
+  bool has_file() const { return !file_.empty() || is_file_damaged_; }
   bool has_intact_file() const { return !file_.empty() && !is_file_damaged_; }
   const FileContent& get_file() const { return file_; }
   // Returns the file with zeros in its local regions. Fails if a peer has changed those.
@@ -65,11 +68,14 @@ class ServerMachine {
   // Like `poolfs fsck`, for a running replica.
   Result<ScrubReply> scrub_file(ScrubMode mode);
 
-  // The machine learns `assignment` after `delay`, and keeps it through restarts. Like RingMachine,
-  // it removes an idle leaving replica once `has_two_copies` returns true.
-  void schedule_assignment(ReplicaAssignment assignment, Duration delay,
-                           std::function<bool()> has_two_copies);
-  bool is_removed() const { return is_removed_; }
+  // The machine keeps `assignment` through restarts.
+  void set_assignment(const ReplicaAssignment& assignment);
+  // A process starts its replica only if `select_site` returns true.
+  void set_site_selector(std::function<bool()> select_site) {
+    select_site_ = std::move(select_site);
+  }
+  // The process goes on without a replica and a file.
+  void remove_replica();
 
   // As if requests queued in the server.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
@@ -93,7 +99,6 @@ class ServerMachine {
   void start_server(std::shared_ptr<ServerProcess> shared_state);
   Result<void> start_storage(ReplicaConfiguration& configuration);
   void handle_tick();
-  void follow_assignment();
   void maintain_file();
   void add_connection(const Node& client, const std::shared_ptr<Socket>& socket,
                       uint64_t control_id);
@@ -114,11 +119,8 @@ class ServerMachine {
   bool is_overloaded_ = false;
   ReplicaAssignment assignment_{options_.replica.peer_address,
                                 options_.replica.prefers_primary_role};
-  std::optional<ReplicaAssignment> next_assignment_;
-  Duration assignment_time_{};
-  std::function<bool()> has_two_copies_;
-  Duration removal_time_{};
-  bool is_removed_ = false;
+  std::function<bool()> select_site_;
+  bool is_started_ = false;
   const Word local_word_;               // The content of the file's dirty flag and trailer.
   Duration remaining_allocation_time_;  // Of the first file of a machine with a new address.
   uint64_t step_count_ = 0;

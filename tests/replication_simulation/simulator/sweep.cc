@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "replication_simulation/simulator/recovery_checks.h"
+#include "replication_simulation/simulator/simulated_ring.h"
+#include "tools/replicas/move_plan.h"
 
 namespace poolfs::replication_simulation {
 namespace {
@@ -45,7 +47,6 @@ std::vector<Scenario> add_early_variants(std::vector<Scenario> scenarios) {
 }
 
 const std::vector<Scenario>& get_scenarios() {
-  constexpr const char* kRemoval = "has removed its replica";
   static const std::vector<Scenario> scenarios = add_early_variants({
       {"steady", 150ms, "write is confirmed by the backup"},
       {"primary_failover", 600ms, "won the ticket", {{"server0", "crash"}}},
@@ -79,8 +80,8 @@ const std::vector<Scenario>& get_scenarios() {
        2},
       {"backup_move", 800ms, "a new replica has replaced it", {}, false, "server0"},
       {"primary_move", 1200ms, "a new replica has replaced it", {}, false, "server1", true},
-      {"table_backup_move", 1400ms, kRemoval, {}, false, "server0", false, 1, "server0"},
-      {"table_primary_move", 1800ms, kRemoval, {}, false, "server1", true, 1, "server0"},
+      {"table_backup_move", 1400ms, kRemovalEvent, {}, false, "server0", false, 1, "server0"},
+      {"table_primary_move", 1800ms, kRemovalEvent, {}, false, "server1", true, 1, "server0"},
       {"table_move_off_lost_machine",
        1300ms,
        "it has caught up",
@@ -244,26 +245,21 @@ class ScenarioRun {
 
   // The last machine learns of the table only after server2 has begun to poll with a file.
   void publish_table() {
-    const std::string& retained_machine = scenario_.retained_machine;
-    for (const char* address : {"server0", "server1", "server2"}) {
-      cluster_.get_machines().at(address).schedule_assignment(
-          {address == retained_machine ? "server2" : retained_machine,
-           scenario_.has_preferred_primary && address != retained_machine, 1,
-           address == get_source_address()},
+    MachineTable table = make_first_table();
+    begin_move(table, {.replica_index = get_source_address() == "server0" ? 0U : 1U,
+                       .target_machine = get_table_name("server2")});
+    ring_ = std::make_shared<SimulatedRing>(cluster_.get_network(), cluster_.get_machines());
+    for (auto& [address, follower] : ring_->get_followers()) {
+      cluster_.get_network().start_timer(
+          cluster_.get_operator_node(), ring_,
           address == scenario_.last_informed_machine ? 550ms : 0ms,
-          std::bind_front(&ScenarioRun::is_redundant_without_source, this));
+          std::bind_front(&TableFollower::merge_table, &follower, table));
     }
   }
 
-  bool is_redundant_without_source() {
-    const std::optional<RedundantPair> pair = cluster_.find_redundant_pair();
-    return pair && pair->primary->get_address() != get_source_address() &&
-           pair->backup->get_address() != get_source_address();
-  }
-
   Result<void> wait_for_source_removal() {
-    const ServerMachine& source = cluster_.get_machines().at(get_source_address());
-    return cluster_.run_until([&] { return source.is_removed(); }, 10s, "the end of the move");
+    const TableFollower& source = ring_->get_follower(get_source_address());
+    return cluster_.run_until([&] { return source.is_empty(); }, 10s, "the end of the move");
   }
 
   Result<void> wait_for_growth() {
@@ -274,6 +270,7 @@ class ScenarioRun {
 
   const Scenario& scenario_;
   Cluster cluster_;
+  std::shared_ptr<SimulatedRing> ring_;  // Only with a machine table.
   uint64_t start_step_ = 0;
   std::map<std::string, FileContent> old_files_;  // By address.
   std::list<Fault> faults_;

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "replication_simulation/simulator/machine_change_run.h"
 #include "replication_simulation/simulator/random_run.h"
 #include "replication_simulation/simulator/sweep.h"
 
@@ -17,6 +18,7 @@ struct Arguments {
   uint64_t seed_count = 1;
   std::string sweep_pattern;
   bool has_all_steps = false;
+  bool changes_machines = false;
   unsigned thread_count = std::thread::hardware_concurrency();
   bool should_trace = false;
 };
@@ -53,6 +55,8 @@ Result<uint64_t> run_simulations(const Arguments& arguments) {
   TraceWriter write_trace;
   if (arguments.should_trace) write_trace = print_line;
 
+  const auto run_seed = arguments.changes_machines ? run_machine_changes : run_random_seed;
+
   std::atomic<uint64_t> next_index = 0;
   std::mutex mutex;
   uint64_t failure_count = 0;
@@ -60,8 +64,8 @@ Result<uint64_t> run_simulations(const Arguments& arguments) {
   const auto run_remaining = [&] {
     for (uint64_t index = next_index++; index < run_count; index = next_index++) {
       const uint64_t seed = arguments.first_seed + index;
-      const Result<EventCounts> counts = cases.empty() ? run_random_seed(seed, write_trace)
-                                                       : run_sweep_case(cases[index], write_trace);
+      const Result<EventCounts> counts =
+          cases.empty() ? run_seed(seed, write_trace) : run_sweep_case(cases[index], write_trace);
       const std::scoped_lock lock(mutex);
       if (counts) {
         for (const auto& [name, count] : *counts) total_counts[name] += count;
@@ -95,6 +99,10 @@ int run_tool(int argument_count, char** argument_values) {
       .add_flag("--all-steps", arguments.has_all_steps,
                 "Sweep every step, and not only those around the replicas' transitions")
       ->needs(sweep);
+  program
+      .add_flag("--machine-changes", arguments.changes_machines,
+                "Let commands replace machines during the random faults")
+      ->excludes(sweep);
   program.add_option("--threads", arguments.thread_count, "Simulations that run in parallel")
       ->check(CLI::PositiveNumber);
   program.add_flag("--trace", arguments.should_trace, "Print every fault, role change and call");
