@@ -32,7 +32,7 @@ TEST(PageLoaderTest, ReleaseFreesCopiesAndKeepsSubstitutedPages) {
     return text;
   };
   fill_file('a');
-  REQUIRE(pool->make_mapping_private({&all_pages, 1}));
+  REQUIRE(pool->make_mapping_private({&all_pages, 1}, /*has_page_sums=*/false));
   PageLoader loader(pool->get_memory(), {all_pages},
                     [](const Error& error) { ADD_FAILURE() << describe_error(error); });
 
