@@ -9,6 +9,9 @@
 **Fix.** A replica's server holds the dirty flag exclusively, so every other slot must be 0. It clears them whenever it renews the flag, after the checks for an overwritten file, and only while its own slot is intact.
 That adds 127 loads from 8 cache lines for each tick of the kernel's clock.
 
-**What remains.** Damage to a slot of a stopped file, or of a pool without replicas, cannot be told from a copy, and needs `fsck --accept`.
+**A stopped file.** The first guess was that its damaged slot cannot be told from a copy. It can while the dirty flag is clear: a process sets the flag before any other store, and gives up its slot before it clears the flag.
+A copy with a clear flag and an occupied slot therefore equals one from just before that slot was taken, which the trailer judges. Such a slot is ignored, and the next holder clears it under the slot's lock.
 
-**Test.** `DamagedPageTest.DamagedProcessSlotDoesNotPreventTheNextStart`.
+**What remains.** If the file's process was killed, the flag is set, and the damaged file equals a copy that was written back while another process had that slot. It needs `fsck --accept`.
+
+**Test.** `DamagedPageTest.DamagedProcessSlotDoesNotPreventTheNextStart` and `StorageTest.DamagedProcessSlotOfStoppedFileIsNoCopy`.

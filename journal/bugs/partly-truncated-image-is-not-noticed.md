@@ -11,6 +11,6 @@ which gave the file its size again, with a hole in place of the data.
 | Read the trailer too (chosen) | Any truncation removes it, and the recovery already has the function |
 
 A checkpoint repeats the check directly before it writes the trailer, since the flush between the start of its step and that write takes most of the step's time.
-A truncation between those two system calls is still missed, and is then found like other damage to paged regions.
+A truncation between those two system calls was missed until [the last word was stored through a mapping](truncated-grown-replica-counts-as-current.md#a-truncation-between-the-check-and-the-write).
 
 `tests/regressions/servers/partly_truncated_image_is_not_noticed.py` failed without the fix.

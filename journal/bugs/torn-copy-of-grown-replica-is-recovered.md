@@ -23,11 +23,24 @@ A damaged added block of a restored file has the same result.
 
 With a replica of 56 MB and a log of 32 MiB, `fsck` read 33.6 MB in 75 calls after a kill, and 67.4 MB in 16,521 calls for a copy of the same files. It recovered both.
 
-## What remains
+## A copy that is written back in place
 
-A copy that is written back in place after a kill, within the same run, [does not count as restored](restored-durable-primary-overwrites-backup.md#what-remains), so its added blocks are not verified.
+After a kill, within the same run, such a copy [does not count as restored](restored-durable-primary-overwrites-backup.md#what-remains), so its added blocks were not verified.
 With such torn copies of all six replicas of a ring, the pool served. Of 120 files that had been deleted during the copy, and whose space was reused, 65 gave EIO, 55 were intact, and none had wrong bytes.
 
-The check is also skipped if the sums file is absent or new. By the code, the server then reads the whole replica and compares it with the content checksum. That was not run.
+Verifying after every crash would refuse a file for one damaged block, and read terabytes. So the recovery needs a sign of the restore that is not among the restored bytes. Two together cover the restores that tools make:
+
+| The restore | Sign |
+|---|---|
+| writes only the content | The image keeps the attribute `user.poolfs.stamp`, which a checkpoint raises before it writes pages. It is then beyond the end of the log |
+| also writes the attributes and times | The log's modification time differs from its change time, which no program can set |
+
+Either sign only starts the verification, so a false one, as after `chmod`, costs time. The cost otherwise is two system calls for each 4 MiB of a grown replica's checkpoint.
+A restore that sets the old attributes but not the times is still missed, and so is one of only the content on a file system without extended attributes.
+`torn_copy_of_grown_replica_is_restored_in_place.py` fails without this.
+
+## What remains
+
+The check is skipped if the sums file is absent or new. By the code, the server then reads the whole replica and compares it with the content checksum. That was not run.
 
 Test: `tests/regressions/servers/torn_copy_of_grown_replica_is_recovered.py`, which fails without the fix.

@@ -39,3 +39,12 @@ The library runs of the last row with several hosts are not valid: the hosts are
 The trigger is an overwrite of the pool under a process that was paused within one tick of the copy's start. Stopping every user before a copy or a restore avoids it.
 
 Test, expected to fail: `tests/regressions/servers/torn_copy_within_one_tick_is_accepted.py`.
+
+## What merging the patch would take
+
+A later review tried to turn the last row into a fix, by reading only. The cost is not the only obstacle:
+
+- The 16 head counters overlay the high-water marks, and the content checksum of a pool that later gets a replica. Version 1.3.0 overwrites those words and leaves the tails, so an intact pool would be refused after a rollback. The counters need a level, and a reset at each change of the file's role.
+- The tails need 1 KiB after the last region, which existing pools need not have.
+
+No sign outside the content replaces them. A store through a mapping changes the file's times too, and an inotify event is lost with the process that is killed.

@@ -17,9 +17,17 @@ A growth extends the file before the memory, and the check loads the two sizes i
 
 | User | Outcome |
 |---|---|
-| The replay of the log, and a checkpoint | A write of the last block would have restored the size of a truncated image, with a hole. `write_content()` now refuses to extend the image. A truncation between that check and the write of the last block still leaves a hole, which only the checksums show |
+| The replay of the log, and a checkpoint | A write of the last block would have restored the size of a truncated image, with a hole. `write_content()` now refuses to extend the image. |
 | The start of a replica, and a further growth | Both already compared the sizes |
 | The checksummed region and the local regions | They already include the added blocks, and omit the trailer |
 | The detection of a torn copy | [By the page sums](torn-copy-of-grown-replica-is-recovered.md) |
 
 Tests: `GrowthTest.TruncatedFilesAreReplacedWhileTheirServersRun`, which also runs on disks, and `GrownImageTest.WriteDoesNotExtendATruncatedImage`.
+
+## A truncation between the check and the write
+
+Only a write of the last byte can give a truncated file its size again. The last word of the image is therefore stored through a shared mapping, which extends no file.
+The kernel performs that store, by a `read` from a pipe, so a truncation gives EFAULT and no SIGBUS. Comparing `st_blocks` after the write was rejected, since a file system that compresses changes it too.
+The cost is six system calls for each write of that word, which is the trailer of a partition that has not grown: once for each 4 MiB of a checkpoint.
+
+`StorageTest.WriteOfLastBlockHidesNoConcurrentTruncation` fails without it.

@@ -30,7 +30,13 @@ A sole replica therefore maps anonymous zeros over each page that still fails, a
 Rule 21 then repairs the page from an older copy that has the expected sum. Otherwise only the page's file gives EIO, until `fsck --repair` removes it.
 A checkpoint does not release a substituted page, since an anonymous page would become zeros again.
 
-The target of a join does not use this, because its drive would see no write before the next checkpoint. A single server without a partner still exits at the failed read.
+The target of a join does not use this, because its drive would see no write before the next checkpoint.
+
+## A single server
+
+It exited at the failed read, and again after each restart. It now maps zeros over the page too, but only where hosts have checksums, so that the zeros give EIO and are never returned.
+After 64 such pages it exits as before: the whole disk has then probably failed, perhaps only for a moment, and `fsck --repair` would remove intact files.
+`tests/regressions/disks/unreadable_block_stops_single_server.py` fails without this.
 
 ## Tests
 

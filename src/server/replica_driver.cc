@@ -440,6 +440,11 @@ Result<ByteBuffer> ReplicaDriver::receive_log(uint64_t& log_id, std::span<const 
   return replica_.receive_log(log_id, bytes);
 }
 
+std::vector<Region> ReplicaDriver::list_hashed_regions(uint64_t hash_count) {
+  const Lock lock(*this);
+  return replica_.list_hashed_regions(hash_count);
+}
+
 void ReplicaDriver::handle_closed_log(uint64_t log_id) {
   const Lock lock(*this);
   replica_.handle_closed_log(log_id);

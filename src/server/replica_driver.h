@@ -82,6 +82,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   Result<ByteBuffer> handle_scrub_request(const Frame& request,
                                           std::span<const Region> image_pages = {});
   Result<ByteBuffer> receive_log(uint64_t& log_id, std::span<const std::byte>& bytes);
+  std::vector<Region> list_hashed_regions(uint64_t hash_count);
   void handle_closed_log(uint64_t log_id);
   uint64_t get_chunk_size() const { return configuration_.options.chunk_size; }
   // `waker` runs once for each BackupAnswer::kApplied that the subscriber is due.

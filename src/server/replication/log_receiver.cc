@@ -97,6 +97,15 @@ Result<void> LogReceiver::apply_effects(FrameReader& reader) {
   return {};
 }
 
+std::vector<Region> LogReceiver::list_hashed_regions(uint64_t hash_count) const {
+  std::vector<Region> regions;
+  const uint64_t end_index = std::min(hash_count_ + hash_count, chunks_.get_chunk_count());
+  for (uint64_t index = hash_count_; index < end_index; ++index) {
+    if (!chunks_.is_hashed_by_sums(index)) regions.push_back(chunks_.get_region(index));
+  }
+  return regions;
+}
+
 Result<void> LogReceiver::compare_hashes(FrameReader& reader) {
   for (; !reader.is_at_end(); ++hash_count_) {
     if (hash_count_ == chunks_.get_chunk_count()) {

@@ -22,6 +22,8 @@ class LogReceiver {
   bool is_staging() const { return is_staging_; }
   // Includes the staged chunks.
   bool is_copy_complete() const { return synchronized_bytes_ == chunks_.get_size(); }
+  // The chunks that the comparison of the next `hash_count` hashes reads.
+  std::vector<Region> list_hashed_regions(uint64_t hash_count) const;
   uint64_t get_synchronized_bytes() const { return synchronized_bytes_; }
   uint64_t get_copied_bytes() const { return copied_bytes_; }
   uint64_t get_first_unanswered_mark_id() const {

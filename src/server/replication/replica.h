@@ -87,6 +87,10 @@ class Replica {
   bool continue_join();
   // The bytes that continue_join() hashes next.
   Region get_next_join_region() const;
+  // As in LogReceiver.
+  std::vector<Region> list_hashed_regions(uint64_t hash_count) const {
+    return receiver_ ? receiver_->list_hashed_regions(hash_count) : std::vector<Region>();
+  }
   // Gives up the role for good (rule 15).
   void abandon_file(std::string_view cause);
   void discard_file() { abandon_file("its file was overwritten"); }

@@ -3,6 +3,27 @@
 #include "server/durable/image_scrub.h"
 
 namespace poolfs {
+namespace {
+
+struct RecordPrefix {
+  size_t size = 0;
+  uint64_t hash_count = 0;
+};
+
+// Ends after the first record on which the reads for later ones depend, so that at most one
+// record's hashes wait for the disk.
+RecordPrefix measure_prefix(std::span<const std::byte> records) {
+  for (std::span<const std::byte> remainder = records;;) {
+    const std::optional<Frame> record = take_frame(remainder).value_or(std::nullopt);
+    if (!record) return {records.size()};
+    const size_t size = records.size() - remainder.size();
+    if (record->type == FrameType::kLogBegin) return {size};
+    if (record->type == FrameType::kLogHashes)
+      return {size, record->body.size() / sizeof(ChunkHash)};
+  }
+}
+
+}  // namespace
 
 ControlSession::ControlSession(ServerProcess& process, ReplicaDriver* replica,
                                uint64_t connection_id, const Waker& waker, const DiskContext& disk)
@@ -68,11 +89,15 @@ Result<std::optional<ByteBuffer>> ControlSession::continue_scrub(const Frame& re
 Result<void> ControlSession::receive_durable_log(std::span<const std::byte>& bytes,
                                                  ByteBuffer& output) {
   for (bool has_more_bytes = !bytes.empty(); has_more_bytes;) {
-    if (deferred_size_ == 0) deferred_size_ = bytes.size();
+    if (deferred_size_ == 0)
+      deferred_size_ = disk_gate_->has_loader() ? measure_prefix(bytes).size : bytes.size();
     std::span<const std::byte> records = bytes.first(deferred_size_);
     const auto list_regions = [&] {
-      return AccessedRegions{.written_regions =
-                                 list_record_regions(records, replica_->get_chunk_size())};
+      const uint64_t hash_count = measure_prefix(records).hash_count;
+      return AccessedRegions{
+          .read_regions =
+              hash_count != 0 ? replica_->list_hashed_regions(hash_count) : std::vector<Region>(),
+          .written_regions = list_record_regions(records, replica_->get_chunk_size())};
     };
     if (!TRY(disk_gate_->prepare_access(true, list_regions))) break;
     has_more_bytes = bytes.size() > deferred_size_;
