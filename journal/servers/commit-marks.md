@@ -26,6 +26,14 @@ The first version counted the mark's block only when it was written. The used si
 
 ## Cost
 
-COST
+A change waits for two flushes in place of one, and a group takes 4 KiB more. Paired replicas are unaffected.
+These are three alternating runs of `mkdir` through a mount of a single server, on ext4 in a virtual machine with 32 cores and a load average of 40. They are too noisy to show more than the direction.
+
+| | Version 1.3.0 | With commit marks |
+|---|---|---|
+| One thread, p50 in ms | 1.60, 2.54, 1.48 | 2.98, 2.97, 2.19 |
+| 16 threads, calls/s | 1,079, 925, 1,711 | 820, 1,638, 576 |
+
+Under load, the next group could serve as the mark. That was not built.
 
 Test: `tests/regressions/disks/damaged_last_group_of_only_copy_is_dropped.py`, which fails for version 1.3.0.

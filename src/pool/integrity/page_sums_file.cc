@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <numeric>
+
 #include "common/bits.h"
 #include "pool/durable/disk_file.h"
 #include "pool/integrity/content_checksum.h"
@@ -15,6 +17,7 @@
 #include "pool/mapped/backing_store.h"
 #include "pool/mapped/side_file.h"
 #include "pool/member_label.h"
+#include "pool/partitioned/member_connection.h"
 
 namespace poolfs {
 namespace {
@@ -87,6 +90,31 @@ Result<void> compare_added_pages(DiskFile& image, DiskFile& sums, uint64_t initi
   return {};
 }
 
+// Invariant 2 of the ContentChecksum. A replay ends between two changes.
+Result<bool> has_current_sums(const MappedPool& replica, const MemberLabel& label, DiskFile& sums) {
+  constexpr uint64_t kPageSize = ContentChecksum::kDefaultPageSize;
+  const uint64_t initial_size = label.get_file_size();
+  const std::array<std::pair<uint64_t, uint64_t>, 2> ranges{
+      {{0, initial_size / kPageSize},
+       {ContentChecksum::compute_storage_size(initial_size),
+        (replica.get_size() - initial_size) / kPageSize}}};
+  const uint64_t stored_count =
+      (TRY(sums.load_size()) - PageSumsFile::kStorageOffset) / sizeof(uint64_t);
+  uint64_t total = 0;
+  std::vector<uint64_t> values;
+  for (const auto& [first_index, count] : ranges) {
+    const uint64_t end_index = std::min(first_index + count, stored_count);
+    for (uint64_t index = first_index; index < end_index; index += values.size()) {
+      values.resize(std::min(kReadSize / sizeof(uint64_t), end_index - index));
+      TRY(sums.read_bytes(PageSumsFile::kStorageOffset + index * sizeof(uint64_t),
+                          std::as_writable_bytes(std::span(values))));
+      total = std::reduce(values.begin(), values.end(), total);
+    }
+  }
+  return TRY(replica.get_memory().load_word(get_high_water_mark_address(label.member_index)))
+             .value == total;
+}
+
 }  // namespace
 
 Result<void> PageSumsFile::erase_unreadable_blocks(const MappedPool& replica) {
@@ -138,6 +166,8 @@ Result<void> PageSumsFile::check_added_blocks(const MappedPool& replica, bool is
       has_matching_header(replica, header, TRY(get_side_file_path(replica, kStartSuffix)))) {
     return {};
   }
+  // The server verifies the whole replica after damage to the sums, too.
+  if (!TRY(has_current_sums(replica, label, *sums))) return {};
   return compare_added_pages(*make_disk_file(TRY(replica.reopen_file()), replica.get_location()),
                              *sums, initial_size, replica.get_size());
 }

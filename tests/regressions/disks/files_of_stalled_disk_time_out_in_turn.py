@@ -29,7 +29,7 @@ def find_bug():
     ring.clear_server_logs()
 
     def count_timeouts():
-        return ring.read_log("server0").count("its disk has not answered")
+        return ring.read_log("server0").count("confirms no more requests")
 
     if is_control_run():
         ring.run_command("fsck", "--data", ring.url)

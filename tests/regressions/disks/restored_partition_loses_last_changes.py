@@ -2,8 +2,8 @@
 """A new host must not use a partition with one copy that lacks confirmed changes.
 
 The image and the log of one durable member are copied while its server is paused. A host then
-overwrites a file of that partition, and is killed. The server is killed too, and the copy is written
-back. With --control, the host unmounts, which raises the other members' high-water marks.
+overwrites a file of that partition, and is killed. The server is killed too, and the copy is
+written back. With --control, the host unmounts, which raises the other members' high-water marks.
 """
 import os
 import pathlib
