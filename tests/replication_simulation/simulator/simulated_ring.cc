@@ -208,10 +208,10 @@ void SimulatedRing::exchange_table(const Node& client, const std::weak_ptr<void>
                                    const TableHandler& handle_reply) {
   TableFollower& follower = get_follower(name);
   const Node& server = follower.get_machine().get_node();
-  network_.send_datagram(client, server, [=, this, &client, &server, &follower] {
+  network_.send_datagram(client, server, 0, [=, this, &client, &server, &follower] {
     if (!follower.get_machine().is_started()) return;
     follower.merge_table(table);
-    network_.send_datagram(server, client, [=, reply = follower.get_table()] {
+    network_.send_datagram(server, client, 0, [=, reply = follower.get_table()] {
       if (!owner.expired()) handle_reply(reply);
     });
   });
