@@ -9,6 +9,6 @@
 **Fix.** A machine request can name a port, and the server then tries to bind it. The command does that for each planned move, and requires the active level of each remaining server.
 A connection from the command would need no new field, but misses a program that listens on another address of the machine. If the port of a moved replica is taken later, the server logs that, retries each second, and serves its other replicas.
 
-**Test.** `tests/regressions/machines/machine_add_misses_port_in_use.py`.
+**Test.** `tests/regressions/machines/machine_add_misses_port_in_use.py`, `taken_port_of_moved_replica_stops_server.py` beside it, and `MachineTest.WaitingMachineWithoutTheActiveLevelIsRefused`.
 
 **Cost.** One request for each planned move. A server of level 1 is not asked.

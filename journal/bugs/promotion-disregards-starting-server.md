@@ -17,6 +17,6 @@
 A server that has not loaded its machine table yet still counts as stopped. That step takes at most a few timeouts of 1 s, whatever the size of the pool.
 A server that does not know its name serves no file, so `promote` also refuses while such a server answers at a listed machine.
 
-**Test.** `tests/regressions/machines/promote_disregards_starting_server.py`.
+**Test.** `tests/regressions/machines/promote_disregards_starting_server.py`, and `promote_disregards_server_without_name.py` beside it.
 
 **Cost.** A request to a replica that is starting waits for its timeout, where it was refused at once.

@@ -132,7 +132,9 @@ void RingMachine::report_unserved_files() const {
           "--this-machine gives its name",
           path);
     } else {
-      spdlog::warn("{}: is not served", path);
+      spdlog::warn("{}: is not served, since {}", path,
+                   partition_index ? "another file or port belongs to its partition"
+                                   : "it is no intact replica of this pool");
     }
   }
 }
@@ -197,6 +199,7 @@ bool RingMachine::try_remove_replica(RunningReplica& replica) {
   if (now < *replica.removal_time) return false;
   const MemberReport member =
       fetch_partition_report(table_, replica.partition_index, key_, {.is_from_server = true});
+  replica.removal_time = std::chrono::steady_clock::now() + kRemovalDelay;
   if (!can_remove_replica(*status, own_machine_, table_.partitions[replica.partition_index],
                           member) ||
       !replica.service->try_stop_server(status->state_id))
