@@ -16,13 +16,10 @@ constexpr nanoseconds kEventReportDelay = 1s;  // For a host that only reads.
 // The delay before another attempt if nothing could be evicted, because the excess consists of open
 // files or of files that are no cache entries.
 constexpr nanoseconds kRetryInterval = 2s;
+constexpr nanoseconds kMaxIdleInterval = 5min;
 // Polling the free space loads every line of usage words, so the interval grows with their number.
 constexpr nanoseconds kPollIntervalPerLine = 250us;
 constexpr nanoseconds kMinPollInterval = 50ms;
-constexpr nanoseconds kRecountTimePerCall = 100ms;
-// A requested recount follows the previous one after this time, which is about 100 times its cost
-// on a mapped pool.
-constexpr nanoseconds kRecountIntervalPerFile = 100us;
 // All hosts together leave about this fraction of a limit unreported, at most.
 constexpr int64_t kUnreportedDivisor = 16;
 // Beyond their own writes, all hosts together can reserve at least this fraction of a tree.
@@ -59,11 +56,6 @@ TreeUsage compute_reservation(const TreeUsage& total, const TreeUsage& excess,
 uint32_t get_usage_line_count(const Layout& layout) {
   return layout.is_partitioned() ? kUsageLineCount * layout.get_partition_count()
                                  : layout.get_worker_count();
-}
-
-bool is_recount_due(const CacheUsageRecord& state, Timestamp now) {
-  return state.recount_time > now ||
-         state.recount_time <= now - state.usage.file_count * kRecountIntervalPerFile.count();
 }
 
 }  // namespace
@@ -104,8 +96,7 @@ TreeUsage Evictor::get_known_usage(const CacheTree& tree) {
 }
 
 Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
-                                              const CacheTree& tree, const TreeUsage& limit,
-                                              RecountStart recount_start) {
+                                              const CacheTree& tree, const TreeUsage& limit) {
   if (tree.damage == TreeDamage::kTreeRecord) return Report{};
   TreeCounters::Entry& entry = volume_.get_tree_counters().get_entry(tree.get_index());
   CacheCounts counts = entry.get_counts();
@@ -116,9 +107,9 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
   const bool needs_recount = entry.needs_recount.exchange(false);
   TreeUsage& backlog = backlogs_[tree.get_index()];
   if (entry.get_usage() == TreeUsage{} && counts == reported_counts && !needs_recount &&
-      tree.state.recount_threshold != 0 && !(tree.state.usage - limit).has_positive_count()) {
+      !(tree.state.usage - limit).has_positive_count()) {
     backlog = {};
-    return Report{};
+    return Report{.reservation = {}, .awaits_recount = tree.state.recount_threshold == 0};
   }
   const TreeUsage own_usage = entry.take_usage();
   const Timestamp change_time = entry.change_time;
@@ -143,10 +134,6 @@ Result<Evictor::Report> Evictor::report_usage(const std::stop_token& stop_token,
     report.recount_time = state.recount_time;
     if (needs_recount) state.recount_threshold = 0;
     report.awaits_recount = state.counts[kCacheEvictions] >= state.recount_threshold;
-    report.starts_recount =
-        report.awaits_recount && recount_start != RecountStart::kNever &&
-        (recount_start == RecountStart::kAtOnce || is_recount_due(state, context.get_time()));
-    if (report.starts_recount) postpone_recount(state);
     latest_report = report;
     TRY(store_tree_state(context, *current));
     return report;
@@ -198,7 +185,7 @@ Result<void> Evictor::report_final_usage() {
   const auto trees = TRY(load_trees({}));
   distribute_recount_request(trees);
   for (const CacheTree& tree : trees) {
-    TRY(report_usage({}, tree, kUnlimitedUsage, RecountStart::kNever));
+    TRY(report_usage({}, tree, kUnlimitedUsage));
   }
   return {};
 }
@@ -272,6 +259,19 @@ bool Evictor::advance_verification(const CacheTree& tree, bool may_start_recount
   return verification.has_recounted;
 }
 
+nanoseconds Evictor::update_sample_pause(const CacheTree& tree) {
+  SamplePause& pause = sample_pauses_[tree.get_index()];
+  // The host that changes a tree evicts for that, so the changes of others need not end the pause.
+  // A recount follows each change of the tree's rules.
+  if (volume_.get_tree_counters().get_entry(tree.get_index()).get_usage() != TreeUsage{} ||
+      pause.eviction_count != tree.state.counts[kCacheEvictions] ||
+      pause.recount_time != tree.state.recount_time) {
+    pause.idle_interval = pause.idle_end_time = {};
+  }
+  pause.recount_time = tree.state.recount_time;
+  return std::max(pause.walk_end_time, pause.idle_end_time);
+}
+
 Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_scheduled) {
   const Layout& layout = volume_.get_layout();
   const nanoseconds now = volume_.get_environment().get_monotonic_time();
@@ -293,9 +293,13 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
       can_evict ? TRY(update_pressure_limit(stop_token, trees, poll_interval)) : kUnlimitedUsage;
 
   bool should_continue = false;
-  std::optional<uint16_t> recount_index;
+  std::erase_if(queued_recounts_,
+                [](const auto& entry) { return entry.second != RecountStart::kVerification; });
   const nanoseconds later_time = std::max(now + poll_interval + kRetryInterval, next_round_time_);
   std::optional<nanoseconds> retry_time;
+  const auto retry_before = [&](nanoseconds time) {
+    retry_time = std::min(retry_time.value_or(time), time);
+  };
   // The pressure limit may predate this host's last change, so run another round even if no change
   // follows.
   if (can_evict && has_changes) retry_time = later_time;
@@ -309,15 +313,22 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
           tree.get_index(),
           limit.clamp_counts({}, capacity).divide_counts(kUnreportedDivisor * host_count_));
     }
-    RecountStart recount_start = is_scheduled ? RecountStart::kWhenDue : RecountStart::kAtOnce;
-    if (recount_ || recount_index) recount_start = RecountStart::kNever;
-    const Report report = TRY(report_usage(stop_token, tree, limit, recount_start));
-    if (report.awaits_recount && !retry_time) retry_time = later_time;
-    if (report.starts_recount) recount_index = tree.get_index();
-    if (is_scheduled && advance_verification(tree, !recount_ && !recount_index))
-      recount_index = tree.get_index();
-    if (is_scheduled && verifications_.contains(tree.get_index()) && !retry_time)
-      retry_time = later_time;
+    const uint16_t index = tree.get_index();
+    const nanoseconds pause_end = is_scheduled ? update_sample_pause(tree) : nanoseconds();
+    if (now < pause_end) retry_before(pause_end);
+    const Report report =
+        TRY(report_usage(stop_token, tree, now < pause_end ? kUnlimitedUsage : limit));
+    const bool is_counting =
+        queued_recounts_.contains(index) || (recount_ && recount_->index == index);
+    if (is_scheduled && advance_verification(tree, !is_counting))
+      queued_recounts_[index] = RecountStart::kVerification;
+    if (report.awaits_recount &&
+        (!is_scheduled || is_recount_due(tree.state, volume_.get_clock().get_time()))) {
+      queued_recounts_.emplace(index,
+                               is_scheduled ? RecountStart::kWhenDue : RecountStart::kAtOnce);
+    }
+    if (report.awaits_recount || (is_scheduled && verifications_.contains(index)))
+      retry_before(later_time);
     if (!report.reservation.has_positive_count()) {
       throttle_.remove_tree(tree.get_index());
       continue;
@@ -325,9 +336,8 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     // A sample also fails if another host has evicted its candidates first. So the excess counts as
     // unevictable only until any host has evicted again.
     const uint64_t eviction_count = tree.state.counts[kCacheEvictions];
-    const auto failure = failed_eviction_counts_.find(tree.get_index());
-    const bool may_be_evictable = is_scheduled && (failure == failed_eviction_counts_.end() ||
-                                                   failure->second != eviction_count);
+    SamplePause& pause = sample_pauses_[index];
+    const bool may_be_evictable = is_scheduled && pause.eviction_count != eviction_count;
     const TreeUsage tolerated_excess = compute_tolerated_excess(limit, capacity);
     if (may_be_evictable) {
       throttle_.set_excess(tree.get_index(),
@@ -341,22 +351,24 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     const size_t thread_count =
         is_scheduled && !is_foreign_reservation ? volume_.get_profile().eviction_thread_count : 1;
     const TreeUsage evicted = TRY(evict_reservation(stop_token, tree, limit, report, thread_count));
-    if (!retry_time) retry_time = later_time;
-    if (evicted.file_count == 0) failed_eviction_counts_[tree.get_index()] = eviction_count;
+    if (evicted.file_count == 0) pause.eviction_count = eviction_count;
     if (evicted.file_count == 0 && !may_be_evictable) {
+      pause.idle_interval = std::clamp(2 * pause.idle_interval, kRetryInterval, kMaxIdleInterval);
+      pause.idle_end_time = now + pause.idle_interval;
+      retry_before(pause.idle_end_time);
       throttle_.remove_tree(tree.get_index());
       // An excess that stays belongs in the record, where `status` and the other hosts see it.
-      TRY(report_usage(stop_token, tree, kUnlimitedUsage, RecountStart::kNever));
+      TRY(report_usage(stop_token, tree, kUnlimitedUsage));
       continue;
     }
     should_continue = true;
+    retry_before(later_time);
     // A sample takes many round trips, so a small remainder is left to the next scheduled round.
     const TreeUsage max_remainder{report.reservation.block_count / 4,
                                   report.reservation.file_count / 4};
     if ((report.excess - evicted - max_remainder).has_positive_count()) retry_time = now;
   }
   retry_time_ = retry_time;
-  if (recount_index) recount_ = TRY(start_recount(stop_token, *recount_index));
   return should_continue;
 }
 
@@ -381,32 +393,9 @@ Result<void> Evictor::run_rounds(const std::stop_token& stop_token, bool is_sche
   while (needs_round() && !stop_token.stop_requested()) {
     if (!TRY(run_round(stop_token, is_scheduled))) break;
     // A host that evicts without a pause must still finish its recount.
-    TRY(continue_recount(stop_token));
+    TRY(continue_recounts(stop_token));
   }
-  return continue_recount(stop_token);
-}
-
-Result<void> Evictor::continue_recount(const std::stop_token& stop_token) {
-  if (!recount_) return {};
-  Environment& environment = volume_.get_environment();
-  const nanoseconds deadline = environment.get_monotonic_time() + kRecountTimePerCall;
-  // `recount_` stays empty if advance_recount() fails: the failed step has taken pages from the
-  // walker without counting their files, so the recount cannot continue.
-  Recount recount = *std::exchange(recount_, std::nullopt);
-  Result<bool> is_finished = false;
-  do {
-    is_finished = advance_recount(stop_token, recount);
-  } while (is_finished && !*is_finished && environment.get_monotonic_time() < deadline);
-  if (!is_finished && is_temporary(is_finished.error())) {
-    volume_.get_tree_counters().get_entry(recount.index).needs_recount = true;
-    volume_.get_tree_counters().mark_changed();
-  }
-  if (TRY(std::move(is_finished))) {
-    verifications_[recount.index].start_time = environment.get_monotonic_time();
-  } else {
-    recount_ = std::move(recount);
-  }
-  return {};
+  return continue_recounts(stop_token);
 }
 
 }  // namespace poolfs

@@ -93,7 +93,6 @@ class Evictor {
     TreeUsage backlog{};                      // Including `reservation`.
     std::optional<TreeUsage> stored_usage{};  // Empty if the report has failed.
     Timestamp recount_time = 0;
-    bool starts_recount = false;
     bool awaits_recount = false;
   };
   // Invariant 6, for one tree. The record has had `usage` and `eviction_count` since `start_time`.
@@ -109,7 +108,20 @@ class Evictor {
     EvictionCutoff cutoff;
     std::vector<EvictionCandidate> candidates;
   };
-  enum class RecountStart { kNever, kWhenDue, kAtOnce };
+  enum class RecountStart {
+    kWhenDue,  // For a request in the tree's record, which one host takes.
+    kAtOnce,   // The same, however recent the previous recount is.
+    kVerification,
+  };
+  // Of a tree whose excess this host could not evict.
+  struct SamplePause {
+    std::chrono::nanoseconds walk_end_time{};  // Bounds the cost of walks that find few entries.
+    // Doubles with each sample that evicts nothing, until the tree changes.
+    std::chrono::nanoseconds idle_interval{};
+    std::chrono::nanoseconds idle_end_time{};
+    Timestamp recount_time = 0;
+    std::optional<uint64_t> eviction_count;  // At the latest sample that evicted nothing.
+  };
   // One call of evict_for_operation().
   struct OperationStep {
     const std::stop_token& stop_token;
@@ -145,18 +157,23 @@ class Evictor {
   void start_requested_verifications();
   // Returns true if the caller must start a recount of `tree`.
   bool advance_verification(const CacheTree& tree, bool may_start_recount);
+  // Returns the time before which a scheduled round takes no sample of `tree`.
+  std::chrono::nanoseconds update_sample_pause(const CacheTree& tree);
   TreeUsage get_known_usage(const CacheTree& tree);
   Result<TreeUsage> update_pressure_limit(const std::stop_token& stop_token,
                                           std::span<const CacheTree> trees,
                                           std::chrono::nanoseconds max_age);
   Result<Report> report_usage(const std::stop_token& stop_token, const CacheTree& tree,
-                              const TreeUsage& limit, RecountStart recount_start);
+                              const TreeUsage& limit);
   // Evicts from one sample, and returns what it has evicted of `report.reservation`.
   Result<TreeUsage> evict_reservation(const std::stop_token& stop_token, const CacheTree& tree,
                                       const TreeUsage& limit, const Report& report,
                                       size_t thread_count);
+  // Returns false if no recount is requested any more, or if it is not due.
+  Result<bool> take_recount_request(const std::stop_token& stop_token, uint16_t index,
+                                    RecountStart start);
   Result<Recount> start_recount(const std::stop_token& stop_token, uint16_t index);
-  Result<void> continue_recount(const std::stop_token& stop_token);
+  Result<void> continue_recounts(const std::stop_token& stop_token);
   // Returns true once it has stored the result.
   Result<bool> advance_recount(const std::stop_token& stop_token, Recount& recount);
   // `counted_usage` is that of `recount`, or if that is null, of the sample after `start`.
@@ -184,8 +201,8 @@ class Evictor {
   std::map<uint16_t, CacheCounts> reported_counts_;
   std::map<uint16_t, TreeUsage> backlogs_;
   std::map<uint16_t, KeptCandidates> kept_candidates_;
-  // The kCacheEvictions of each tree at its latest sample that evicted nothing.
-  std::map<uint16_t, uint64_t> failed_eviction_counts_;
+  std::map<uint16_t, SamplePause> sample_pauses_;
+  std::map<uint16_t, RecountStart> queued_recounts_;
   std::optional<Recount> recount_;
   std::map<uint16_t, Verification> verifications_;
 };

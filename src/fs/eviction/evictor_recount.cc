@@ -4,6 +4,71 @@
 #include "fs/runtime/volume.h"
 
 namespace poolfs {
+namespace {
+
+constexpr std::chrono::milliseconds kRecountTimePerCall{100};
+
+}  // namespace
+
+Result<bool> Evictor::take_recount_request(const std::stop_token& stop_token, uint16_t index,
+                                           RecountStart start) {
+  const auto take_request = [&](Context& context) -> Result<bool> {
+    auto tree = TRY(load_cache_tree(context.txn, index));
+    if (!tree || tree->state.counts[kCacheEvictions] < tree->state.recount_threshold ||
+        (start == RecountStart::kWhenDue && !is_recount_due(tree->state, context.get_time()))) {
+      return false;
+    }
+    postpone_recount(tree->state);
+    tree->state.recount_start_time = context.get_time();
+    TRY(store_tree_state(context, *tree));
+    return true;
+  };
+  auto result = volume_.run({.stop_token = stop_token}, Access::kReclaim, take_request);
+  // The first usage record of a tree needs a free record.
+  return !result && result.error().code == ENOSPC ? false : result;
+}
+
+Result<void> Evictor::continue_recounts(const std::stop_token& stop_token) {
+  if (!recount_ && queued_recounts_.empty()) return {};
+  Environment& environment = volume_.get_environment();
+  const std::chrono::nanoseconds deadline = environment.get_monotonic_time() + kRecountTimePerCall;
+  uint16_t index = 0;
+  const auto run_step = [&]() -> Result<void> {
+    if (!recount_) {
+      // The order is random, since other hosts have the same queue.
+      const auto queued = queued_recounts_.extract(queued_recounts_.lower_bound(
+          environment.generate_random() % (queued_recounts_.rbegin()->first + 1)));
+      index = queued.key();
+      if (queued.mapped() == RecountStart::kVerification ||
+          TRY(take_recount_request(stop_token, index, queued.mapped()))) {
+        recount_ = TRY(start_recount(stop_token, index));
+      }
+      if (!recount_) return {};
+    }
+    // `recount_` stays empty if advance_recount() fails: the failed step has taken pages from the
+    // walker without counting their files, so the recount cannot continue.
+    Recount recount = *std::exchange(recount_, std::nullopt);
+    index = recount.index;
+    if (TRY(advance_recount(stop_token, recount))) {
+      verifications_[index].start_time = environment.get_monotonic_time();
+    } else {
+      recount_ = std::move(recount);
+    }
+    return {};
+  };
+  Result<void> result;
+  do {
+    result = run_step();
+  } while (result && (recount_ || !queued_recounts_.empty()) &&
+           environment.get_monotonic_time() < deadline);
+  if (!result && is_temporary(result.error())) {
+    volume_.get_tree_counters().get_entry(index).needs_recount = true;
+    volume_.get_tree_counters().mark_changed();
+  }
+  // A round loads all trees, so one follows all queued recounts, and not each.
+  if (!recount_ && queued_recounts_.empty()) volume_.get_tree_counters().mark_changed();
+  return result;
+}
 
 Result<Evictor::Recount> Evictor::start_recount(const std::stop_token& stop_token, uint16_t index) {
   const TreeUsage own_evictions = volume_.get_tree_counters().get_entry(index).get_evicted_usage();
@@ -80,7 +145,7 @@ Result<void> Evictor::store_counted_usage(const std::stop_token& stop_token, uin
   const TreeUsage growth = (entry.take_usage() - covered_usage).clamp_counts({}, kUnlimitedUsage);
   if (growth.has_positive_count()) entry.change_time = volume_.get_clock().get_time();
   entry.add_usage(growth);
-  volume_.get_tree_counters().mark_changed();
+  if (recount == nullptr) volume_.get_tree_counters().mark_changed();
   return {};
 }
 

@@ -25,6 +25,8 @@ constexpr size_t kHostsPerEviction = 4;
 constexpr size_t kFullStepEntryCount = 4096;
 // Other hosts may have taken all the oldest candidates of a sample.
 constexpr int kMaxFailedSampleCount = 3;
+// The pause after a walk of a whole tree that has too few entries: about five times its duration.
+constexpr std::chrono::microseconds kWalkPausePerFile{20};
 
 size_t count_candidates(size_t eviction_count) {
   return kCandidatesPerEviction *
@@ -174,6 +176,10 @@ Result<TreeUsage> Evictor::evict_reservation(const std::stop_token& stop_token,
     std::span<EvictionCandidate> untried = kept.candidates;
     const TreeUsage evicted =
         TRY(evict_oldest_candidates(untried, eligible_count, target, evict_part));
+    if (sample.is_complete && sample.is_uniform && (target - evicted).has_positive_count()) {
+      sample_pauses_[tree.get_index()].walk_end_time =
+          volume_.get_environment().get_monotonic_time() + kWalkPausePerFile * usage.file_count;
+    }
     const size_t tried_count = kept.candidates.size() - untried.size();
     if (evicted.file_count > 0 && !sample.is_complete && tried_count < eligible_count) {
       kept.candidates.resize(eligible_count);

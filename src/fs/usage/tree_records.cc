@@ -8,6 +8,9 @@ namespace poolfs {
 namespace {
 
 constexpr size_t kTreesPerTransaction = 32;
+// A requested recount follows the previous one after this time, which is about 100 times its cost
+// on a mapped pool.
+constexpr std::chrono::nanoseconds kRecountIntervalPerFile = std::chrono::microseconds(100);
 constexpr int64_t kTurnoversPerRecount = 4;
 constexpr int64_t kMinFilesPerTurnover = 1024;
 
@@ -120,6 +123,14 @@ Result<void> remove_tree_records(Context& context, uint16_t tree) {
     if (entry.is_present) TRY(remove_entry(context.txn, entry));
   }
   return context.txn.add_to_write_set(context.layout.get_cache_tree_word());
+}
+
+bool is_recount_due(const CacheUsageRecord& state, Timestamp now) {
+  // A time after `now` is from before the pool time stepped back.
+  return std::ranges::all_of(
+      std::array{state.recount_start_time, state.recount_time}, [&](Timestamp time) {
+        return time > now || time <= now - state.usage.file_count * kRecountIntervalPerFile.count();
+      });
 }
 
 void postpone_recount(CacheUsageRecord& state) {

@@ -61,6 +61,8 @@ Result<void> store_tree_record(Context& context, const CacheTreeRecord& record);
 Result<void> store_tree_state(Context& context, const CacheTree& tree);
 Result<void> remove_tree_records(Context& context, uint16_t tree);
 
+// False until some time after the start or the end of the latest recount.
+bool is_recount_due(const CacheUsageRecord& state, Timestamp now);
 // Sets `state.recount_threshold`, so that the next recount is due after four times as many
 // evictions as the tree has files, and at least 4,096.
 void postpone_recount(CacheUsageRecord& state);
