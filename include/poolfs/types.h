@@ -91,6 +91,8 @@ struct Caller {
   bool should_clear_set_id_bits = false;
   // The access token that has admitted the caller, or 0. It takes the place of `uid` in an Origin.
   uint32_t token_id = 0;
+  // If false, a call that finds the pool full fails with ENOSPC, and evicts no cache entry.
+  bool may_evict = true;
   // Optional. publish_entry() and unlink_entry() call it before each commit, and fail with its
   // error. After EWOULDBLOCK, they call it with `may_wait`.
   std::function<Result<void>(bool may_wait)> check_admission{};

@@ -10,6 +10,6 @@
 
 **Rejected.** `RESOURCE_EXHAUSTED` for every EFBIG: clients would repeat uploads that can never succeed. ENOSPC from the file system: that starts an eviction, which the limit is there to prevent.
 
-**Limit.** Uploads that together exceed the pool can still all fail in their first attempt. A blob that only exceeds half of a partition gets `RESOURCE_EXHAUSTED` too.
+**Limit.** Uploads that together exceed the pool could still all fail in their first attempt, until they were [spooled](concurrent-uploads-exceed-pool-and-fail.md). A blob that only exceeds half of a partition gets `RESOURCE_EXHAUSTED` too.
 
 **Test.** `GrpcTest.FullPoolIsResourceExhaustedForABlobWithinTheBudget`.

@@ -180,10 +180,10 @@ With *D* = *N* − *F*, stripe *s* of the data heap is stripe ⌊*s* / *D*⌋ of
 
 | structure | content |
 |---|---|
-| host area | the incarnation that wrote it (8 bytes), process ID (4), host name (68), description (240), traffic summary (128), block transfer record (32), revocation request (16), reserved (4), transient record (12), then hazard slots, each an inode number or 0. Up to version 1.2, the host name had 116 bytes and the description 320 |
+| host area | the incarnation that wrote it (8 bytes), process ID (4), host name (68), description (240), traffic summary (128), block transfer record (32), revocation request (16), transient record (16), then hazard slots, each an inode number or 0. Up to version 1.2, the host name had 116 bytes and the description 320 |
 | traffic summary | the low half of the XXH3-64 of the rest, seeded with the incarnation (4 bytes), sequence number (2), tree count (1), member count (1), the host's entry, and 11 entries for the trees and then the members. An entry has a key, requests, bytes and errors per second, and the p99 in µs (2 each). The key is a tree's index, a member's index plus 1, or 0 for the sum of the others. The rest are the upper halves of floats |
 | block transfer record | the inode whose reserved blocks a worker holds, or 0 (8 bytes); the first block, the end block, the number of spare blocks and the worker (4 each); the block checksum of those 24 bytes, XOR the hash seed (8) |
-| transient record | the low half of the XXH3-64 of the rest, seeded with the incarnation (4 bytes); the [transient units](../cache/transient-space.md) of the record, data, line and page heaps, as the upper halves of floats (2 each). Zero up to version 1.3 |
+| transient record | the low half of the XXH3-64 of the rest, seeded with the incarnation (4 bytes); the [transient units](../cache/transient-space.md) of the record, data, line and page heaps, and the blocks of uploads among them, as the upper halves of floats (2 each); zero (2). All zero up to version 1.3 |
 | revocation request | only in the area of host 0, and swapped without a descriptor: `{high bits of the XXH3-64 of a token's name: 56, state: 8}`, then the pool time of the request (8 bytes). The states are none, pending, revoked and unknown token, from 0 |
 | heartbeat | `{pool time / 256: 56, beat count: 8}`, or 0 while the host joins; then its wall time (8 bytes) |
 | global words 1 and 2 | the pool time at which a host last loaded the free space for eviction, and the complement of `{files: 32, blocks: 32}`, which then limits every cache tree with a budget. Both are swapped without a descriptor |

@@ -19,6 +19,9 @@ struct ShortFloat {
   double decode() const { return std::bit_cast<float>(uint32_t{bits} << 16); }
 };
 
+// For a `record` in a host's area, whose first 4 bytes hold the result.
+uint32_t compute_host_checksum(std::span<const std::byte> record, uint64_t incarnation);
+
 struct TrafficEntry {
   // The sum of the trees or members that have no entry of their own.
   static constexpr uint16_t kRemainderKey = 0;

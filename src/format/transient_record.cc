@@ -1,7 +1,5 @@
 #include "format/transient_record.h"
 
-#include <xxhash.h>
-
 #include "format/revocation_request.h"
 
 namespace poolfs {
@@ -9,8 +7,7 @@ namespace poolfs {
 static_assert(RevocationRequest::kOffset + kWordSize + sizeof(TransientRecord) <= kHostInfoSize);
 
 uint32_t TransientRecord::compute_checksum(uint64_t incarnation) const {
-  return static_cast<uint32_t>(
-      XXH3_64bits_withSeed(&unit_counts, sizeof(unit_counts), incarnation));
+  return compute_host_checksum(std::as_bytes(std::span(this, 1)), incarnation);
 }
 
 }  // namespace poolfs

@@ -16,7 +16,9 @@ struct TransientRecord {
 
   uint32_t checksum = 0;
   PerHeap<ShortFloat> unit_counts;
+  ShortFloat upload_block_count;  // It is included in `unit_counts`.
+  uint16_t unused = 0;
 };
-static_assert(sizeof(TransientRecord) == 12);
+static_assert(sizeof(TransientRecord) == 16);
 
 }  // namespace poolfs

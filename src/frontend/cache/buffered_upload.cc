@@ -1,7 +1,9 @@
 #include "frontend/cache/buffered_upload.h"
 
 #include <cstring>
+#include <random>
 
+#include "common/thread/interruptible_sleep.h"
 #include "frontend/cache/bazel_path.h"
 
 namespace poolfs {
@@ -13,7 +15,13 @@ constexpr size_t kMaxWritesPerUpload = 4;
 constexpr size_t kMaxPipelinedWriteCount = 4;
 constexpr std::chrono::milliseconds kPredecessorTimeout{200};
 
+// Before it repeats a commit, a spooled upload waits for a random time up to a bound that doubles.
+constexpr std::chrono::milliseconds kFirstCommitDelay{100};
+constexpr std::chrono::milliseconds kLastCommitDelay{3200};
+
 std::atomic<size_t> process_write_count = 0;
+// Spooled uploads are stored one at a time, since together they may exceed the pool.
+std::mutex spooled_commit_mutex;
 
 }  // namespace
 
@@ -134,8 +142,18 @@ Result<void> BufferedUpload::commit_object() {
   }
   if (!writes_.empty() && buffered_size_ > 0 && request_.store.is_remote()) TRY(start_write());
   TRY(finish_writes());
-  const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
-  return upload_->commit_object(get_buffered_data());
+  const auto try_commit = [this] {
+    const AdmissionQueue::Slot slot = request_.queue.acquire_slot();
+    return upload_->commit_object(get_buffered_data());
+  };
+  if (!upload_->is_spooled()) return try_commit();
+  const std::scoped_lock lock(spooled_commit_mutex);
+  for (auto max_delay = kFirstCommitDelay;; max_delay *= 2) {
+    Result<void> result = try_commit();
+    if (result || result.error().code != EFBIG || max_delay > kLastCommitDelay) return result;
+    const std::chrono::milliseconds delay{std::random_device{}() % max_delay.count()};
+    if (!sleep_unless_stopped(delay, request_.caller.stop_token)) return make_error(EINTR);
+  }
 }
 
 }  // namespace poolfs

@@ -1,6 +1,9 @@
 #include "fs/cache_store/upload.h"
 
+#include <spdlog/spdlog.h>
+
 #include "fs/mount_support.h"
+#include "fs/runtime/membership.h"
 
 namespace poolfs {
 namespace {
@@ -53,22 +56,66 @@ Result<void> Upload::check_space(uint64_t size) {
   return result;
 }
 
+Result<void> Upload::check_tree_limit(uint64_t size) {
+  const ObjectAccess& access = file_.get_access();
+  TRY(access.file_system.can_evict_for_file(access.caller, TRY(load_cache_tree(access)), size));
+  return {};
+}
+
+Result<void> Upload::move_to_spool() {
+  auto spool = std::make_unique<UploadSpool>();
+  TRY(file_.visit_parts(std::bind_front(&UploadSpool::append_data, spool.get())));
+  file_.discard_content();
+  spool_ = std::move(spool);
+  return {};
+}
+
+Result<void> Upload::store_spooled_parts() {
+  return spool_->visit_parts([&](std::span<const std::byte> part) {
+    return file_.append_data(part, /*is_last=*/false, /*may_evict=*/true);
+  });
+}
+
 Result<void> Upload::write_part(std::span<const std::byte> data) {
-  TRY(check_space(file_.get_size() + data.size()));
-  return file_.append_data(data, /*is_last=*/false);
+  const uint64_t size = get_size() + data.size();
+  TRY(check_space(size));
+  if (!spool_) {
+    Result<void> result = file_.append_data(data, /*is_last=*/false, has_spool_failed_);
+    if (result || result.error().code != ENOSPC || has_spool_failed_) return result;
+  }
+  TRY(check_tree_limit(size));
+  Result<void> result = spool_ ? Result<void>() : move_to_spool();
+  if (result) result = spool_->append_data(data);
+  if (result || is_temporary(result.error())) return result;
+  spdlog::warn("the upload of {:?} evicts before it is complete: {}",
+               file_.get_access().path.format_text(), describe_error(result.error()));
+  has_spool_failed_ = true;
+  if (spool_) TRY(store_spooled_parts());
+  spool_.reset();
+  return file_.append_data(data, /*is_last=*/false, /*may_evict=*/true);
 }
 
 Result<void> Upload::commit_object(std::span<const std::byte> last_data) {
   const ObjectAccess& access = file_.get_access();
-  if (!file_.is_open() && !file_.has_signature() && last_data.size() <= kMaxWholeFileSize) {
+  if (!spool_ && !file_.is_open() && !file_.has_signature() &&
+      last_data.size() <= kMaxWholeFileSize) {
     const auto result = access.file_system.publish_entry(
         access.caller, kRootInode, access.path.format_text(), last_data, condition_);
     if (result || !is_missing_object(result.error())) return result.map([](InodeNumber) {});
   }
   // The content takes its space before any directory is created, so a refusal leaves none.
-  TRY(check_space(file_.get_size() + last_data.size()));
-  TRY(file_.append_data(last_data, /*is_last=*/true));
-  return file_.publish_file(condition_);
+  const uint64_t size = get_size() + last_data.size();
+  TRY(check_space(size));
+  auto result = [&]() -> Result<void> {
+    if (spool_) {
+      TRY(check_tree_limit(size));
+      TRY(store_spooled_parts());
+    }
+    TRY(file_.append_data(last_data, /*is_last=*/true, /*may_evict=*/true));
+    return file_.publish_file(condition_);
+  }();
+  if (!result && spool_) file_.discard_content();
+  return result;
 }
 
 }  // namespace poolfs

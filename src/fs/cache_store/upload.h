@@ -14,6 +14,10 @@ struct UploadOptions {
 
 // An object that is being stored. It changes no directory before commit_object(), so destruction or
 // a crash leaves nothing. Used by one thread at a time. After an error it may only be destroyed.
+//
+// No entry is evicted for a part before commit_object(). If the pool has no free space for one, the
+// whole upload moves to an UploadSpool. Only if that fails too do its parts evict. See
+// journal/cache/spooled-uploads.md.
 class Upload {
  public:
   Upload(ObjectAccess access, const UploadOptions& options)
@@ -21,6 +25,9 @@ class Upload {
 
   // True if destruction accesses the pool.
   bool has_open_file() const { return file_.is_open(); }
+  // True if commit_object() has all parts to store. It may then be repeated after EFBIG, which
+  // the concurrent uploads of other hosts can cause.
+  bool is_spooled() const { return spool_ != nullptr; }
   // Fails with ErrorKind::kPreconditionFailed if the condition is false now.
   Result<void> check_condition() const;
   // False if check_space(size) would succeed without accessing the pool. May run beside a
@@ -51,9 +58,17 @@ class Upload {
   // Loading the free space reads 200 kB of a pool for 256 hosts.
   static constexpr uint64_t kMaxUncheckedSize = uint64_t{8} << 20;
 
+  uint64_t get_size() const { return spool_ ? spool_->get_size() : file_.get_size(); }
   Result<uint64_t> load_max_size(uint64_t size);
+  // Fails with EFBIG if `size` exceeds half of the limit of the upload's tree.
+  Result<void> check_tree_limit(uint64_t size);
+  // Returns the error of the spool, and changes nothing after one.
+  Result<void> move_to_spool();
+  Result<void> store_spooled_parts();
 
   UploadFile file_;
+  std::unique_ptr<UploadSpool> spool_;  // If it exists, `file_` is empty between two calls.
+  bool has_spool_failed_ = false;
   PublishCondition condition_;
   uint64_t max_size_ = kMaxUncheckedSize;
   bool has_loaded_max_size_ = false;

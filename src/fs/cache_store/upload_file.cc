@@ -144,11 +144,13 @@ Result<uint64_t> UploadFile::load_stored_size() {
 Result<bool> UploadFile::append_or_compare(File& file, uint64_t offset,
                                            std::span<const std::byte> data) const {
   std::vector<std::byte> stored_data;
+  Caller caller = access_.caller;
+  caller.may_evict = may_evict_;
   while (!data.empty()) {
     // After a short append, the next one reports the cause.
     Result<size_t> count = file.get_initial_attributes().is_immutable
                                ? make_error(EPERM)
-                               : file.append(access_.caller, data, offset);
+                               : file.append(caller, data, offset);
     // Another upload has appended this part, or has published the file.
     if (has_error_kind(count, ErrorKind::kPreconditionFailed) ||
         (!count && count.error().code == EPERM)) {
@@ -166,15 +168,35 @@ Result<bool> UploadFile::append_or_compare(File& file, uint64_t offset,
   return true;
 }
 
-Result<bool> UploadFile::copy_prefix(File& file) {
+Result<void> UploadFile::visit_parts(const PartVisitor& visit_part) {
   std::vector<std::byte> part;
   for (uint64_t offset = 0; offset < size_; offset += part.size()) {
     part.resize(std::min<uint64_t>(size_ - offset, kMaxWholeFileSize));
     if (TRY(file_->read(access_.caller, offset, part)) != part.size())
       return make_corruption_error("the file of an upload is shorter than {} bytes", size_);
-    if (!TRY(append_or_compare(file, offset, part))) return false;
+    TRY(visit_part(part));
   }
+  return {};
+}
+
+Result<bool> UploadFile::copy_prefix(File& file) {
+  uint64_t offset = 0;
+  const Result<void> result = visit_parts([&](std::span<const std::byte> part) -> Result<void> {
+    if (!TRY(append_or_compare(file, offset, part))) return make_error(ECANCELED);
+    offset += part.size();
+    return {};
+  });
+  if (!result && result.error().code == ECANCELED) return false;
+  TRY(result);
   return true;
+}
+
+void UploadFile::discard_content() {
+  *allows_pipelining_ = false;
+  announcements_.clear();
+  previous_files_.clear();
+  file_.reset();
+  size_ = 0;
 }
 
 Result<void> UploadFile::replace_file(std::span<const std::byte> next_data, bool may_share) {
@@ -189,7 +211,8 @@ Result<void> UploadFile::replace_file(std::span<const std::byte> next_data, bool
 Result<void> UploadFile::open_file(bool is_last) {
   if (file_) return {};
   TRY(replace_file({}, !is_last && should_share()));
-  if (file_->was_created() && access_.file_system.is_remote()) pipelined_file_ = file_;
+  if (file_->was_created() && access_.file_system.is_remote() && *allows_pipelining_)
+    pipelined_file_ = file_;
   return {};
 }
 
@@ -210,7 +233,9 @@ Result<bool> UploadFile::try_append_pipelined(uint64_t offset, std::span<const s
 }
 
 // Both loops end, since no other upload knows a file that was not announced.
-Result<void> UploadFile::append_data(std::span<const std::byte> data, bool is_last) {
+Result<void> UploadFile::append_data(std::span<const std::byte> data, bool is_last,
+                                     bool may_evict) {
+  may_evict_ = may_evict;
   TRY(open_file(is_last));
   for (bool may_share = true; !TRY(append_or_compare(*file_, size_, data)); may_share = false)
     TRY(replace_file(data, may_share));

@@ -18,6 +18,7 @@
 
 #include "common/function_ref.h"
 #include "fs/cache_store/object_location.h"
+#include "fs/cache_store/upload_spool.h"
 
 namespace poolfs {
 
@@ -43,7 +44,12 @@ class UploadFile {
   // See Upload::try_write_pipelined_part().
   Result<bool> try_append_pipelined(uint64_t offset, std::span<const std::byte> data,
                                     FunctionRef<bool()> wait_for_predecessor);
-  Result<void> append_data(std::span<const std::byte> data, bool is_last);
+  // After ENOSPC, the upload has its earlier parts, and the call may be repeated.
+  Result<void> append_data(std::span<const std::byte> data, bool is_last, bool may_evict);
+  // Passes the upload's bytes to `visit_part`, in parts of up to kMaxWholeFileSize bytes.
+  Result<void> visit_parts(const PartVisitor& visit_part);
+  // Closes all files. The upload is then empty, and appends no further part in a pipeline.
+  void discard_content();
   // Creates the missing directories, and gives the content its name. Follows append_data().
   Result<void> publish_file(PublishCondition condition);
 
@@ -75,6 +81,7 @@ class UploadFile {
   std::optional<uint64_t> declared_size_;
   std::string signature_;
   uint64_t size_ = 0;
+  bool may_evict_ = true;  // That of the latest append_data().
   std::shared_ptr<File> file_;
   // The first file, if this upload has created it on a remote host. Constant after open_file().
   std::weak_ptr<File> pipelined_file_;

@@ -69,8 +69,8 @@ void Evictor::wait_while_throttled(const std::stop_token& stop_token) {
 Result<void> Evictor::publish_transient_space(const std::stop_token& stop_token) {
   if (!volume_.has_budgets()) return {};
   return volume_.run_with_connection(stop_token, [&](ReconnectingConnection& connection) {
-    return transient_publisher_.publish_counts(
-        connection, count_own_transient_units(connection, volume_.get_orphans()),
+    return transient_publisher_.publish_space(
+        connection, count_own_transient_space(connection, volume_.get_orphans()),
         volume_.get_membership().get_host_count());
   });
 }

@@ -69,8 +69,11 @@ class SpaceSearch {
   Result<bool> retry_with_each_source() {
     if ((TRY(return_reservations(volume_, stop_token_, exhausted_heaps_)) && retry_operation()) ||
         TRY(retry_with_orphans(volume_.get_orphans().copy_slots())) ||
-        (TRY(has_transient_space_on_other_hosts()) && TRY(retry_with_all_orphans())) ||
-        TRY(retry_with_eviction(EvictionScope::kUnprotectedTrees)) ||
+        (TRY(has_transient_space_on_other_hosts()) && TRY(retry_with_all_orphans()))) {
+      return true;
+    }
+    if (!consumer_.may_evict) return false;
+    if (TRY(retry_with_eviction(EvictionScope::kUnprotectedTrees)) ||
         (std::exchange(skips_full_scan_, false) && retry_operation()) ||
         TRY(retry_with_all_orphans()) || TRY(retry_with_retained_names()) ||
         TRY(retry_with_removed_records()) || TRY(retry_with_eviction(EvictionScope::kOwnTree))) {
@@ -129,10 +132,10 @@ class SpaceSearch {
   Result<bool> has_transient_space_on_other_hosts() const {
     if (!may_have_trees()) return false;  // No host has published it.
     ReconnectingConnection& connection = writer_.worker.connection;
-    const UnitCounts counts = TRY(load_other_transient_units(connection));
+    const TransientSpace space = TRY(load_other_transient_space(connection));
     return std::ranges::any_of(kHeaps, [&](Heap heap) {
       const auto capacity = static_cast<double>(connection.get_pool_context().get_capacity(heap));
-      return exhausted_heaps_[heap] && counts[heap] >= kMinTransientFraction * capacity;
+      return exhausted_heaps_[heap] && space.unit_counts[heap] >= kMinTransientFraction * capacity;
     });
   }
 

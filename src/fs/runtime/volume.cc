@@ -129,6 +129,7 @@ Result<void> Volume::run_on_worker(const WorkerLease& lease, const Caller& calle
   worker.txn.set_stall_output(nullptr);
   const auto lacks_space = [&] { return !result && result.error().code == ENOSPC; };
   if (lacks_space() && worker.allocator && access != Access::kReclaim) [[unlikely]] {
+    consumer.may_evict = caller.may_evict;
     TRY(services_.search_for_space(caller.stop_token, lease, consumer, [&] {
       result = worker.allocator->run(run_attempt);
       return !lacks_space();

@@ -25,8 +25,11 @@ class OrphanQueue {
     const std::scoped_lock lock(mutex_);
     const auto [position, is_new] = counted_orphans_.try_emplace(growth.slot);
     if (is_new && !is_pushed) newest_.push_back(growth.slot);
-    position->second = {position->second.block_count + growth.block_count};
+    CountedOrphan& orphan = position->second;
+    const int64_t upload_count = growth.is_upload ? growth.block_count : 0;
+    orphan = {orphan.block_count + growth.block_count, orphan.upload_block_count + upload_count};
     counted_block_count_ += growth.block_count;
+    upload_block_count_ += upload_count;
   }
 
   // Ends the counting of `slots`, whose files have been freed or have got a name. Those among
@@ -44,6 +47,7 @@ class OrphanQueue {
         continue;
       }
       counted_block_count_ -= position->second.block_count;
+      upload_block_count_ -= position->second.upload_block_count;
       counted_orphans_.erase(position);
     }
   }
@@ -51,6 +55,12 @@ class OrphanQueue {
   TreeUsage get_counted_usage() {
     const std::scoped_lock lock(mutex_);
     return {counted_block_count_, std::ssize(counted_orphans_)};
+  }
+
+  // The part of get_counted_usage() that is in files which have never had a name.
+  int64_t get_upload_block_count() {
+    const std::scoped_lock lock(mutex_);
+    return upload_block_count_;
   }
 
   // Removes and returns the slots that are at least `grace_period` old. A slot's age counts from
@@ -102,12 +112,14 @@ class OrphanQueue {
 
   struct CountedOrphan {
     int64_t block_count = 0;
+    int64_t upload_block_count = 0;
     uint32_t visit_count = 0;  // Since its latest growth.
   };
 
   std::mutex mutex_;
   std::unordered_map<SlotIndex, CountedOrphan> counted_orphans_;
   int64_t counted_block_count_ = 0;
+  int64_t upload_block_count_ = 0;
   std::vector<SlotIndex> newest_;
   std::deque<Group> groups_;
   std::array<std::chrono::nanoseconds, kMaxPartitionCount> next_visit_times_{};

@@ -14,6 +14,7 @@ struct SlotWord {
 struct OrphanGrowth {
   SlotIndex slot{};
   uint32_t block_count = 0;
+  bool is_upload = false;  // The file has never had a name.
 };
 
 // Returns the slots whose bits are set in up to `word_count` words of the reclaim bitmap.

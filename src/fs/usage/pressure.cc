@@ -8,8 +8,8 @@ namespace {
 constexpr double kTargetFreeFraction = 0.10;
 // With more free space there is no limit, so that unreported usage cannot cause eviction.
 constexpr double kMaxLimitedFreeFraction = 0.15;
-// This much transient space counts as used. A busy pool always has some, and its writes would
-// otherwise have less than kTargetFreeFraction.
+// This much transient space counts as used, except that of uploads. A busy pool always has some,
+// and its writes would otherwise have less than kTargetFreeFraction.
 constexpr double kMaxUsedTransientFraction = 0.03;
 constexpr double kProtectedFraction = 0.5;
 // Converts the units of each heap to blocks or files. A listing page is taken to be half full.
@@ -53,15 +53,16 @@ TreeUsage compute_protected_usage(const PoolContext& pool_context, size_t tree_c
 }
 
 TreeUsage compute_pressure_limit(const PerHeap<Usage>& heaps, std::span<const TreeUsage> trees,
-                                 const UnitCounts& transient_counts) {
+                                 const TransientSpace& transient_space) {
   return combine_heaps([&](Heap heap) {
     const double capacity = kCountsPerUnit[heap] * static_cast<double>(heaps[heap].capacity);
-    const double transient_count = kCountsPerUnit[heap] * transient_counts[heap];
+    const double transient_count = kCountsPerUnit[heap] * transient_space.unit_counts[heap];
     const double available_count =
         capacity - kCountsPerUnit[heap] * static_cast<double>(heaps[heap].used) + transient_count;
     if (available_count > kMaxLimitedFreeFraction * capacity) return HUGE_VAL;
-    const double free_count =
-        available_count - std::min(transient_count, kMaxUsedTransientFraction * capacity);
+    const double upload_count = heap == Heap::kData ? transient_space.upload_block_count : 0;
+    const double free_count = available_count - std::clamp(transient_count - upload_count, 0.0,
+                                                           kMaxUsedTransientFraction * capacity);
     std::vector<double> sizes(trees.size());
     std::ranges::transform(trees, sizes.begin(), [heap](const TreeUsage& usage) {
       return std::max(static_cast<double>(usage.*get_count_member(heap)), 0.0);
@@ -83,14 +84,15 @@ Result<TreeUsage> load_pressure_limit(ReconnectingConnection& connection, Orphan
                                       std::span<const TreeUsage> trees) {
   PerHeap<Usage> heaps = TRY(load_heap_usage(connection));
   if (compute_pressure_limit(heaps, trees) == kUnlimitedUsage) return kUnlimitedUsage;
-  UnitCounts transient_counts = TRY(load_other_transient_units(connection));
-  const UnitCounts own_counts = count_own_transient_units(connection, orphans);
+  TransientSpace transient_space = TRY(load_other_transient_space(connection));
+  const TransientSpace own_space = count_own_transient_space(connection, orphans);
+  transient_space.upload_block_count += own_space.upload_block_count;
   const PerHeap<Usage> later_heaps = TRY(load_heap_usage(connection));
   for (const Heap heap : kHeaps) {
-    transient_counts[heap] += own_counts[heap];
+    transient_space.unit_counts[heap] += own_space.unit_counts[heap];
     heaps[heap].used = std::min(heaps[heap].used, later_heaps[heap].used);
   }
-  return compute_pressure_limit(heaps, trees, transient_counts);
+  return compute_pressure_limit(heaps, trees, transient_space);
 }
 
 Result<PressureWords> load_pressure_words(ReconnectingConnection& connection) {

@@ -13,7 +13,7 @@ TreeUsage compute_protected_usage(const PoolContext& pool_context, size_t tree_c
 
 // `trees` has the usage of each tree with a budget, and is not empty.
 TreeUsage compute_pressure_limit(const PerHeap<Usage>& heaps, std::span<const TreeUsage> trees,
-                                 const UnitCounts& transient_counts = {});
+                                 const TransientSpace& transient_space = {});
 // The same for the current state of the pool. `orphans` are those of this host.
 Result<TreeUsage> load_pressure_limit(ReconnectingConnection& connection, OrphanQueue& orphans,
                                       std::span<const TreeUsage> trees);

@@ -12,18 +12,21 @@ constexpr double kMaxError = 1.0 / 64;
 
 }  // namespace
 
-UnitCounts count_own_transient_units(const ReconnectingConnection& connection,
-                                     OrphanQueue& orphans) {
+TransientSpace count_own_transient_space(const ReconnectingConnection& connection,
+                                         OrphanQueue& orphans) {
   const TreeUsage usage = orphans.get_counted_usage();
-  UnitCounts counts;
-  counts[Heap::kData] = static_cast<double>(usage.block_count);
-  counts[Heap::kRecord] = counts[Heap::kLine] = static_cast<double>(usage.file_count);
+  TransientSpace space;
+  space.upload_block_count = static_cast<double>(orphans.get_upload_block_count());
+  space.unit_counts[Heap::kData] = static_cast<double>(usage.block_count);
+  space.unit_counts[Heap::kRecord] = space.unit_counts[Heap::kLine] =
+      static_cast<double>(usage.file_count);
   for (const Heap heap : kHeaps)
-    counts[heap] += static_cast<double>(connection.get_pool_context().reserved_unit_counts[heap]);
-  return counts;
+    space.unit_counts[heap] +=
+        static_cast<double>(connection.get_pool_context().reserved_unit_counts[heap]);
+  return space;
 }
 
-Result<UnitCounts> load_other_transient_units(ReconnectingConnection& connection) {
+Result<TransientSpace> load_other_transient_space(ReconnectingConnection& connection) {
   const std::vector<HostWords> hosts = TRY(load_host_table(connection));
   std::vector<TransientRecord> records(hosts.size());
   std::vector<uint32_t> indices;
@@ -39,35 +42,38 @@ Result<UnitCounts> load_other_transient_units(ReconnectingConnection& connection
         get_writable_bytes(records[index])));
   }
   if (!reads.empty()) TRY(connection.execute_reads(reads));
-  UnitCounts counts;
+  TransientSpace space;
   for (const uint32_t index : indices) {
     const TransientRecord& record = records[index];
     if (record.checksum != record.compute_checksum(hosts[index].get_record().incarnation)) continue;
-    for (const Heap heap : kHeaps) counts[heap] += record.unit_counts[heap].decode();
+    for (const Heap heap : kHeaps) space.unit_counts[heap] += record.unit_counts[heap].decode();
+    space.upload_block_count += record.upload_block_count.decode();
   }
-  return counts;
+  return space;
 }
 
-Result<void> TransientPublisher::publish_counts(ReconnectingConnection& connection,
-                                                const UnitCounts& counts, uint32_t host_count) {
+Result<void> TransientPublisher::publish_space(ReconnectingConnection& connection,
+                                               const TransientSpace& space, uint32_t host_count) {
   if (is_publishing_.exchange(true)) return {};
   const SlotLock lock(&is_publishing_);
   const PoolContext& pool_context = connection.get_pool_context();
   if (std::exchange(incarnation_, pool_context.incarnation) != pool_context.incarnation)
-    published_counts_ = {};
+    published_space_ = {};
   const auto has_changed = [&](Heap heap) {
-    return std::abs(counts[heap] - published_counts_[heap]) * host_count >
+    return std::abs(space.unit_counts[heap] - published_space_.unit_counts[heap]) * host_count >
            kMaxError * static_cast<double>(pool_context.get_capacity(heap));
   };
   if (std::ranges::none_of(kHeaps, has_changed)) return {};
   TransientRecord record;
-  for (const Heap heap : kHeaps) record.unit_counts[heap] = ShortFloat::encode(counts[heap]);
+  for (const Heap heap : kHeaps)
+    record.unit_counts[heap] = ShortFloat::encode(space.unit_counts[heap]);
+  record.upload_block_count = ShortFloat::encode(space.upload_block_count);
   record.checksum = record.compute_checksum(incarnation_);
   auto write = PoolOperation::make_write(
       TransientRecord::get_address(pool_context.layout, pool_context.host.value_or(HostIndex{})),
       get_bytes(record));
   TRY(connection.execute_private_writes({&write, 1}));
-  published_counts_ = counts;
+  published_space_ = space;
   return {};
 }
 

@@ -7,26 +7,29 @@
 
 namespace poolfs {
 
-using UnitCounts = PerHeap<double>;
+struct TransientSpace {
+  PerHeap<double> unit_counts;
+  double upload_block_count = 0;  // It is included in `unit_counts`.
+};
 
 // Returns the transient units of the host of `connection`, whose queue is `orphans`.
-UnitCounts count_own_transient_units(const ReconnectingConnection& connection,
-                                     OrphanQueue& orphans);
+TransientSpace count_own_transient_space(const ReconnectingConnection& connection,
+                                         OrphanQueue& orphans);
 // Returns the sum that the other live hosts have published.
-Result<UnitCounts> load_other_transient_units(ReconnectingConnection& connection);
+Result<TransientSpace> load_other_transient_space(ReconnectingConnection& connection);
 
 // Thread-safe.
 class TransientPublisher {
  public:
   // Sends nothing while the record is within this host's part of 1/64 of each heap. Does nothing
   // while another thread is in it.
-  Result<void> publish_counts(ReconnectingConnection& connection, const UnitCounts& counts,
-                              uint32_t host_count);
+  Result<void> publish_space(ReconnectingConnection& connection, const TransientSpace& space,
+                             uint32_t host_count);
 
  private:
   std::atomic<bool> is_publishing_ = false;  // Guards the other members.
   uint64_t incarnation_ = 0;
-  UnitCounts published_counts_;
+  TransientSpace published_space_;
 };
 
 }  // namespace poolfs

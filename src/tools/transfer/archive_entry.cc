@@ -2,29 +2,16 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/statvfs.h>
 
-#include <cstdlib>
 #include <cstring>
 
 #include "common/extended_attributes.h"
-#include "common/os/file_descriptor.h"
+#include "common/os/temporary_file.h"
 
 namespace poolfs {
-namespace {
-
-std::string get_temporary_directory() {
-  const char* variable = secure_getenv("TMPDIR");
-  return variable != nullptr && *variable != '\0' ? variable : "/tmp";
-}
-
-}  // namespace
 
 bool ContentBuffer::exceeds_space_share(uint64_t size) {
-  struct statvfs status {};
-  // A tmpfs without a limit reports no blocks.
-  return size > kMaxMemorySize && statvfs(get_temporary_directory().c_str(), &status) == 0 &&
-         status.f_blocks != 0 && size > status.f_bavail * status.f_frsize / 2;
+  return size > kMaxMemorySize && size > get_free_temporary_size() / 2;
 }
 
 Result<ContentBuffer> ContentBuffer::create(uint64_t size) {
@@ -36,9 +23,7 @@ Result<ContentBuffer> ContentBuffer::create(uint64_t size) {
   }
   const std::string directory = get_temporary_directory();
   const std::string context = fmt::format("cannot buffer {} bytes in TMPDIR={}", size, directory);
-  std::string path = directory + "/poolfs-XXXXXX";
-  const FileDescriptor file(mkostemp(path.data(), O_CLOEXEC));
-  if (!file.is_valid() || unlink(path.c_str()) != 0) return make_system_error(context);
+  const FileDescriptor file = TRY(create_temporary_file(context));
   errno = posix_fallocate(file.get(), 0, static_cast<off_t>(size));
   if (errno != 0) return make_system_error(context);
   buffer.mapping_ = std::make_unique<MappedMemory>(
