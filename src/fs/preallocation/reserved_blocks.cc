@@ -191,6 +191,7 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
         const BlockRange spare = get_spare_range(context.layout, hole_count, false);
         return hole_count + spare.end - spare.first;
       }));
+  if (missing_count == 0) return {};
   const auto has_free_space = [&]() -> Result<bool> {
     const auto load_usage = [&](ReconnectingConnection& connection) {
       return load_partition_usage(
