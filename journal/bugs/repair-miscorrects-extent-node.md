@@ -10,4 +10,15 @@
 
 **Test.** `ChecksumTest.WideDamageOfAnExtentNodeIsNotTakenForOneFlippedBit`.
 
-**Limit.** Damage is still miscorrected if it and the false bit all lie in fields that nothing else constrains: the offsets in a sparse file, the bits for unwritten extents, and targets in the base image. A miscorrected shard table is reported by the check after the repair.
+## Fields that nothing else constrains
+
+Version 1.3.0 still miscorrected damage if it and the false bit all lay in the offsets of a sparse file, the bits for unwritten extents, or targets in the base image. The file then had wrong bytes.
+
+**Fix.** Each correction must also be *necessary*: the file must be inconsistent without it. Only then does something besides the checksum point to that bit.
+A list of the unconstrained fields was the first plan. But whether an offset is constrained depends on its neighbours, and the second check needs no such list.
+
+**Test.** `ChecksumTest.DamageOfASparseOffsetIsNotTakenForOneFlippedBit`.
+
+**Cost.** One truly flipped bit in such a field is no longer corrected, and its file is removed like any other damaged one. The two cases have the same bytes and the same checksum, so no repair can tell them apart.
+
+**Limit.** A miscorrected shard table is reported by the check after the repair.

@@ -100,7 +100,7 @@ and over HTTP status 503 or a truncated response. Replacing or removing the file
 | File data, or its checksum | Removes the file's names, unless it has changed since the check. A name from the base image is left for `rm` |
 | A block of the checksum file that [`upgrade`](../../docs/operations/maintenance.md#upgrading-a-pool) adds to a base image | Computes it again, unless the 4 MiB of the image that it covers are damaged too |
 | More than one bit in the inode of that file | Replaces the file. Earlier damage of the image is then no longer detected |
-| One flipped bit in a record: an inode, a name, an extent node, a shard table, locks, extended attributes or a cache tree | Corrects it |
+| One flipped bit in a record: an inode, a name, an extent node, a shard table, locks, extended attributes or a cache tree | Corrects it. In an extent node, only if [the file is inconsistent without that](../bugs/repair-miscorrects-extent-node.md) |
 | More bits in the name of a base file or directory that has its original name again | Restores the name |
 | More bits in any other name of a file that is no directory, or in its inode or an extent node unless it is from the base image | Removes the file, and frees its space once no other damage is left. This needs a pass during which no host writes |
 | More bits in the usage record of a cache tree | Counts the tree again, as hosts also do, and frees the old record. The label and the event counts are lost |

@@ -20,6 +20,16 @@ using testing::IsEmpty;
 // The parameter selects the code for remote hosts.
 class ChecksumTest : public testing::TestWithParam<bool> {
  protected:
+  // Returns the first node of leaf extents, after the entry that refers to it.
+  std::pair<Extent, std::span<Extent>> find_first_leaves(std::string_view path) {
+    for (Extent entry = editor_.get_root_extent(path, 0);;) {
+      const RecordReference reference(entry.target);
+      Extent& child = editor_.get_object<Extent>(REQUIRE(reference.locate(layout_)));
+      if (child.block_count != 0) return {entry, {&child, reference.get_size() / sizeof(Extent)}};
+      entry = child;
+    }
+  }
+
   void SetUp() override {
     // Also completes the rename that is in flight.
     ASSERT_THAT(list_errors(), IsEmpty());
@@ -126,13 +136,8 @@ TEST_P(ChecksumTest, FlippedRecordBitGivesEioUntilItIsCorrected) {
 }
 
 TEST_P(ChecksumTest, WideDamageOfAnExtentNodeIsNotTakenForOneFlippedBit) {
-  Extent entry = editor_.get_root_extent("files/sparse", 0);
-  const auto locate_child = [&] { return REQUIRE(RecordReference(entry.target).locate(layout_)); };
-  while (editor_.get_object<Extent>(locate_child()).block_count == 0)
-    entry = editor_.get_object<Extent>(locate_child());
+  const auto [entry, leaves] = find_first_leaves("files/sparse");
   const RecordReference reference(entry.target);
-  const std::span leaves(&editor_.get_object<Extent>(locate_child()),
-                         reference.get_size() / sizeof(Extent));
   // Searches for other blocks with the same checksum. The file has room to move the second extent.
   std::minstd_rand random(1);
   do {
@@ -142,10 +147,31 @@ TEST_P(ChecksumTest, WideDamageOfAnExtentNodeIsNotTakenForOneFlippedBit) {
         to_integer(layout_.get_unit(Heap::kData, random() % layout_.get_unit_count(Heap::kData)));
     leaves[1].first_block = static_cast<uint32_t>(1 + random() % 30'000);
   } while (make_checked_reference(layout_, reference, std::as_bytes(leaves)) != entry.target);
-  flip_bit(locate_child());
+  flip_bit(REQUIRE(reference.locate(layout_)));
   EXPECT_THAT(run_repair(), testing::Not(Contains(HasSubstr("corrected"))));
   EXPECT_THAT(list_errors(), IsEmpty());
   EXPECT_ERRNO(join_host().find_inode("files/sparse"), ENOENT);
+}
+
+TEST_P(ChecksumTest, DamageOfASparseOffsetIsNotTakenForOneFlippedBit) {
+  constexpr uint32_t kExtentDistance = 1 << 26;  // In blocks. It exceeds the checksum's range.
+  {
+    const TestHost host = join_host();
+    File file = REQUIRE(host.open("files/holes", O_WRONLY | O_CREAT));
+    for (uint64_t index = 0; index < 8; ++index)
+      REQUIRE(
+          write_string(file, index * kExtentDistance * kBlockSize, std::string(kBlockSize, 'c')));
+  }
+  const auto [entry, leaves] = find_first_leaves("files/holes");
+  do {
+    leaves[1].first_block += 1;
+    ASSERT_LT(leaves[1].first_block, 2 * kExtentDistance - 1);
+  } while (make_checked_reference(layout_, RecordReference(entry.target), std::as_bytes(leaves)) !=
+           entry.target);
+  leaves[1].first_block ^= 1;
+  EXPECT_THAT(run_repair(), testing::Not(Contains(HasSubstr("corrected"))));
+  EXPECT_THAT(list_errors(), IsEmpty());
+  EXPECT_ERRNO(join_host().find_inode("files/holes"), ENOENT);
 }
 
 TEST_P(ChecksumTest, FileThatChangesDuringTheFirstPassIsVerifiedLater) {

@@ -15,23 +15,36 @@ Result<std::vector<Word>> CheckPass::copy_record(uint64_t checked_reference,
   const Result<void> result =
       verify_referenced_record(layout_, checked_reference, std::as_bytes(std::span(storage)));
   has_damaged_node_ = !result;
-  if (has_damaged_node_ && pool_counts_ != nullptr &&
-      correct_referenced_record(checked_reference, std::as_writable_bytes(std::span(storage)))) {
-    return storage;
+  if (has_damaged_node_ && trial_ != nullptr) {
+    if (checked_reference == trial_->uncorrected_reference) return storage;
+    if (correct_referenced_record(checked_reference, std::as_writable_bytes(std::span(storage)))) {
+      trial_->corrected_references.push_back(checked_reference);
+      return storage;
+    }
   }
   TRY(result);
   return storage;
 }
 
-Result<bool> CheckPass::confirm_node_corrections(SlotIndex slot) {
-  const auto tree = damaged_trees_.find(slot);
-  if (tree == damaged_trees_.end()) return false;
-  CheckPass trial(connection_, image_, convert_record_, false);
-  trial.pool_counts_ = &owner_counts_;
-  const Result<void> result =
-      trial.account_inode({tree->second.record, tree->second.root}, slot, {});
+Result<bool> CheckPass::is_tree_consistent(SlotIndex slot, CorrectionTrial& trial) const {
+  const DamagedTree& tree = damaged_trees_.at(slot);
+  CheckPass pass(connection_, image_, convert_record_, false);
+  pass.trial_ = &trial;
+  const Result<void> result = pass.account_inode({tree.record, tree.root}, slot, {});
   if (is_corruption(result)) return false;
   TRY(result);
+  return true;
+}
+
+// Wider damage can look like one flipped bit to a node's checksum. So each correction must also
+// remove an inconsistency: otherwise nothing shows that its bit is the damaged one.
+Result<bool> CheckPass::confirm_node_corrections(SlotIndex slot) {
+  CorrectionTrial trial{owner_counts_};
+  if (!damaged_trees_.contains(slot) || !TRY(is_tree_consistent(slot, trial))) return false;
+  for (const uint64_t reference : trial.corrected_references) {
+    CorrectionTrial partial_trial{owner_counts_, reference};
+    if (TRY(is_tree_consistent(slot, partial_trial))) return false;
+  }
   return true;
 }
 
@@ -40,7 +53,7 @@ Result<void> CheckPass::check_blocks_leaked(std::span<const Extent> leaves) cons
   for (const Extent& extent : leaves) {
     const std::optional<uint64_t> unit = find_data_unit(layout_, extent);
     for (uint64_t index = 0; unit && index < extent.block_count; ++index) {
-      if (!pool_counts_->is_leaked(Heap::kData, *unit + index))
+      if (!trial_->pool_counts.is_leaked(Heap::kData, *unit + index))
         return make_corruption_error("data block {} is free or has another owner", *unit + index);
     }
   }
@@ -120,8 +133,7 @@ Result<void> CheckPass::account_extents(std::span<const Extent> node, uint32_t h
         return make_corruption_error("the extent node at block {} does not match its parent",
                                      extent.first_block);
       }
-      if (pool_counts_ != nullptr && has_damaged_node_ && height == 1)
-        TRY(check_blocks_leaked(child));
+      if (trial_ != nullptr && has_damaged_node_ && height == 1) TRY(check_blocks_leaked(child));
       TRY(account_extents(child, height - 1, category, totals));
       continue;
     }

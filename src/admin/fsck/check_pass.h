@@ -75,8 +75,8 @@ class CheckPass {
   const std::map<InodeNumber, uint64_t>& get_damaged_files() const { return damaged_files_; }
   // The slots whose data could not be verified, since they changed during the pass.
   const std::set<SlotIndex>& get_unverified_slots() const { return unverified_slots_; }
-  // True if the file in `slot` has damaged extent nodes, and is consistent once one bit of each is
-  // corrected. The short checksum alone takes some wider damage for one flipped bit.
+  // True if the file in `slot` has damaged extent nodes, and is consistent only once one bit of
+  // each is corrected. The short checksum alone takes some wider damage for one flipped bit.
   Result<bool> confirm_node_corrections(SlotIndex slot);
   struct FileName {
     InodeNumber parent{};
@@ -140,6 +140,12 @@ class CheckPass {
     InodeRecord record;
     std::vector<Extent> root;
   };
+  // A check of one DamagedTree, with corrected copies of its nodes.
+  struct CorrectionTrial {
+    const OwnerCounts& pool_counts;
+    uint64_t uncorrected_reference = 0;  // This node is used as it is.
+    std::vector<uint64_t> corrected_references{};
+  };
   struct ImageSummary {
     ImageRecord record;
     uint64_t name_count = 0;
@@ -189,6 +195,7 @@ class CheckPass {
   Result<std::vector<Word>> copy_record(uint64_t checked_reference, OwnerCounts::Category category);
   Result<void> account_extents(std::span<const Extent> node, uint32_t height,
                                OwnerCounts::Category category, BlockTotals& totals);
+  Result<bool> is_tree_consistent(SlotIndex slot, CorrectionTrial& trial) const;
   Result<void> check_blocks_leaked(std::span<const Extent> leaves) const;
   Result<void> account_shards(const InodeRecord& directory, OwnerCounts::Category category);
   Result<void> account_overflow_trees();
@@ -285,8 +292,7 @@ class CheckPass {
   InodeNumber image_checksum_file_{};
   std::vector<Extent> image_checksum_extents_;
   std::map<SlotIndex, DamagedTree> damaged_trees_;
-  // Only in the trial of confirm_node_corrections(): the counts of the whole pool.
-  const OwnerCounts* pool_counts_ = nullptr;
+  CorrectionTrial* trial_ = nullptr;  // Null in a pass over the whole pool.
 };
 
 }  // namespace poolfs
