@@ -133,7 +133,7 @@ About 10,000 tests and scripts ran so, confined to 10 cores.
 | `racing_uploads_evict_half_of_full_pool` | Two bugs: [a late upload's copy](../bugs/late-racing-upload-stores-a-copy.md), and [doubled eviction steps](../bugs/missed-probes-double-eviction.md) | None |
 | `EmptyServerWithAnotherListRejoins...` | [A bug](../bugs/assumed-replica-exits-after-the-table.md) | None |
 | `WrongPeerIsNamed` | [A bug](../bugs/earlier-server-exits-for-a-wrong-peer.md) | None |
-| `BrokenCommitTest.ServerCrashInsideTheBatch`, twice | By reading, `RetryTimer` sums the failures of consecutive calls whose cut batches had committed, and reached 15 s. The test took 64 s instead of 2 s | None |
+| `BrokenCommitTest.ServerCrashInsideTheBatch`, twice | By reading, `RetryTimer` sums the failures of consecutive calls whose cut batches had committed, and reached 15 s. The test took 64 s instead of 2 s. [A bug](../bugs/committed-calls-add-up-to-a-timeout.md) | None |
 | `CacheTreeMemberFaultTest.Paused`, once | The sweep ended after 4 of 10 faults, probably by a stall above its timeout of 100 ms | None |
 | `WriteIsDelayedWhileItsHostEvicts...`, once | Not confirmed. By reading, the hook was set in the middle of a round. 300 runs of the suite's tests with stalls of 20 ms passed | None |
 

@@ -251,6 +251,9 @@ class PoolConnection {
   // Declares that every later write to one of `partitions` depends on the results that this
   // connection has received from the others.
   virtual void add_dependency(PartitionSet /*partitions*/) {}
+  // Declares that the caller has got past the batches that have failed so far, so that they no
+  // longer count towards the reconnect timeout.
+  virtual void record_progress() {}
 };
 
 // Thread-safe.

@@ -129,6 +129,8 @@ class ReconnectingConnection final : public PoolReader {
   }
   // See PoolConnection::add_dependency().
   void add_dependency(PartitionSet partitions) { pool_connection_->add_dependency(partitions); }
+  // See PoolConnection::record_progress().
+  void record_progress() { pool_connection_->record_progress(); }
   // Exempts the batches of `function` from invariant 4.
   Result<void> run_without_recovery(const auto& function) {
     const bool was_recovering = std::exchange(is_recovering_, true);

@@ -185,6 +185,8 @@ Result<void> Transaction::commit() {
                         "the outcome of a commit is unknown: " + describe_error(outcome.error()));
     }
     TRY(std::move(outcome));
+    // No batch of the same size follows one that has committed although its connection broke.
+    if (!progress) connection_.record_progress();
   }
   connection_.add_count(Counter::kCommits);
   update_cache_after_commit();

@@ -97,6 +97,12 @@ class PartitionedPool::Connection final : public PoolConnection {
     }
   }
 
+  void record_progress() override {
+    for (const MemberState& state : members_) {
+      if (state.connection) state.connection->record_progress();
+    }
+  }
+
   // Raises the mark that `holder` has for `subject`, without any other write.
   Result<void> raise_mark(PartitionIndex holder, PartitionIndex subject,
                           const std::stop_token& stop_token) {

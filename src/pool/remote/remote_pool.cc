@@ -127,6 +127,8 @@ class RemotePool::Connection final : public PoolConnection {
     return {};
   }
 
+  void record_progress() override { retry_timer_.clear_failures(); }
+
  private:
   static bool is_prefetch(const PoolOperation& operation) {
     return operation.kind == PoolOperation::Kind::kPrefetch;
