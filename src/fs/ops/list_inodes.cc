@@ -1,4 +1,5 @@
 // The inodes of a pool, independent of their names.
+#include <numeric>
 #include <unordered_map>
 
 #include "fs/images/image_attachment.h"
@@ -28,6 +29,18 @@ Result<void> scan_base_inodes(ReconnectingConnection& connection, const ImageRea
   return {};
 }
 
+// Skips each bucket that needs a page without an intact copy. The names of its inodes give EIO.
+Result<void> scan_readable_inodes(Volume& volume, const Caller& caller, uint64_t first_bucket,
+                                  uint64_t end_bucket, const SlotVisitor& visit_record) {
+  Result<void> result = scan_table_records(volume, caller, RecordKind::kInode, first_bucket,
+                                           end_bucket, visit_record);
+  if (!is_corruption(result)) return result;
+  if (end_bucket - first_bucket == 1) return {};
+  const uint64_t middle_bucket = std::midpoint(first_bucket, end_bucket);
+  TRY(scan_readable_inodes(volume, caller, first_bucket, middle_bucket, visit_record));
+  return scan_readable_inodes(volume, caller, middle_bucket, end_bucket, visit_record);
+}
+
 }  // namespace
 
 // R4: an inode never leaves its slot, so one scan finds each that exists throughout.
@@ -51,8 +64,8 @@ Result<std::vector<LinkedInode>> TransferSupport::list_inodes(FileSystem& file_s
     inodes[record.number] = {record.number, record.link_count, record.is_immutable(),
                              static_cast<uint64_t>(id)};
   };
-  TRY(scan_table_records(*file_system.volume_, caller, RecordKind::kInode, 0,
-                         layout.get_geometry().bucket_count, add_inode));
+  TRY(scan_readable_inodes(*file_system.volume_, caller, 0, layout.get_geometry().bucket_count,
+                           add_inode));
   const Word checksum_word = TRY(file_system.volume_->run_with_connection(
       caller.stop_token, [&](ReconnectingConnection& connection) {
         return load_word(connection, layout.get_image_checksum_word());
