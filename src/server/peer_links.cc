@@ -2,12 +2,14 @@
 
 #include <sys/socket.h>
 
+#include "common/net/socket_address.h"
 #include "server/session/stream_buffer.h"
 
 namespace poolfs {
 namespace {
 
 constexpr size_t kMaxQueuedRequestCount = 8;
+constexpr std::chrono::seconds kMinResolutionInterval{2};
 // The Replica has shorter timeouts of its own.
 constexpr std::chrono::hours kLogSocketTimeout{1};
 // From this size on, the bytes of a log fill their packets, and are worth a wake-up.
@@ -23,6 +25,7 @@ void PeerLink::close_link() {
 RequestLink::RequestLink(std::mutex& mutex, const std::string& address, const TokenKey& key,
                          ReplyHandler handle_reply)
     : PeerLink(mutex),
+      address_(address),
       client_(address, key),
       handle_reply_(std::move(handle_reply)),
       thread_([this] { send_requests(); }) {}
@@ -42,13 +45,25 @@ void RequestLink::send_requests() {
     if (is_closed()) break;
     const ByteBuffer request = std::move(requests_.front());
     requests_.pop_front();
+    const bool needs_resolution = std::exchange(needs_resolution_, false);
     lock.unlock();
+    if (needs_resolution) close_outdated_socket();
     const Result<Frame> reply = client_.exchange_frames(request, stop_source_.get_token());
     lock.lock();
     level_ = reply ? client_.get_level() : 0;
     if (!is_closed()) handle_reply_(reply);
   }
   is_finished_ = true;
+}
+
+void RequestLink::close_outdated_socket() {
+  if (std::chrono::steady_clock::now() - resolution_time_ < kMinResolutionInterval) return;
+  const auto addresses = resolve_address(address_);
+  resolution_time_ = std::chrono::steady_clock::now();
+  if (addresses && std::ranges::count(*addresses, client_.get_numeric_address(),
+                                      &SocketAddress::format_text) == 0) {
+    client_.close_socket();
+  }
 }
 
 LogLink::LogLink(std::mutex& mutex, const std::string& address, const TokenKey& key,

@@ -45,14 +45,22 @@ class RequestLink final : public PeerLink {
   void add_request(ByteBuffer request);
   // The highest level that both ends support, or 0 unless the latest request was answered.
   uint32_t get_level() const { return level_; }
+  // Has the link reconnect if its name now resolves to other addresses. That delays its requests,
+  // and happens at most once in 2 s.
+  void request_resolution() { needs_resolution_ = true; }
 
  private:
   void send_requests();
+  // Must not hold the mutex.
+  void close_outdated_socket();
 
+  const std::string address_;
   ControlClient client_;
   const ReplyHandler handle_reply_;
   std::deque<ByteBuffer> requests_;
   uint32_t level_ = 0;
+  bool needs_resolution_ = false;
+  std::chrono::steady_clock::time_point resolution_time_ = std::chrono::steady_clock::now();
   std::jthread thread_;
 };
 

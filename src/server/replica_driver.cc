@@ -503,12 +503,25 @@ void ReplicaDriver::send_request(const std::string& address, ByteBuffer request)
   target.link->add_request(std::move(request));
 }
 
+// An outdated answer of the name service can connect a link to another machine, which answers too.
+// A resolution can block, so it waits until the member cannot fail over anyway.
+void ReplicaDriver::request_resolutions(const Frame& reply) {
+  const ReplicaStatus own = replica_.get_status();
+  const Result<ReplicaStatus> peer = decode_status(reply);
+  const bool lacks_backup_ticket = peer && own.is_serving() && peer->role == ReplicaRole::kBackup &&
+                                   peer->record.log_id == own.backup_log_id &&
+                                   peer->has_valid_ticket == 0;
+  if (own.is_claiming != 0 || (own.has_valid_ticket != 0 && !lacks_backup_ticket)) return;
+  for (const auto& [address, target] : request_targets_) target.link->request_resolution();
+}
+
 void ReplicaDriver::handle_reply(const std::string& address, const Result<Frame>& reply) {
   discard_overwritten_file();
   const Result<void> result = reply.and_then([&](const Frame& frame) {
     return is_probe_reply(frame) ? Result<void>() : replica_.handle_reply(address, frame);
   });
   if (!result) replica_.handle_failed_request(address);
+  if (reply) request_resolutions(*reply);
   announce_new_addresses();
   wake_released_sessions();
   RequestTarget& target = request_targets_[address];

@@ -115,6 +115,7 @@ class ReplicaDriver : private ReplicaEnvironment {
   void prefault_join_region();
   bool has_disk_failed() const;
   // These require `mutex_`.
+  void request_resolutions(const Frame& reply);
   Result<PrimaryRun*> find_run(uint64_t run_id);
   void discard_overwritten_file();
   void check_disk_progress();
