@@ -10,7 +10,7 @@
 | All machines answered | The mount was refused, although the URL may stay unedited |
 | Another pool's file was copied over a running replica | New mounts were refused, although its partner served |
 | A running host polled the reused address | It adopted the other pool's machine table, and then ignored its own for good |
-| `poolfs grow` reached the reused address | It sent its requests to the other pool's files |
+| An address passed to the other pool while `poolfs grow` ran | Nothing kept it from extending that pool's files. At its start, it was refused |
 
 **Cause.** An address stood for a pool. The first table that arrived within 200 ms won, a host merged a table before it checked the status, and the commands checked no identity.
 

@@ -12,6 +12,7 @@ A new host has only the URL, so it must infer which pool is meant.
 | Wait for every machine | A removed machine is stopped for good, and its URL must keep working |
 | Ignore a machine that the others' table has removed | Symmetric: each pool's table lacks the other's machine |
 | A majority of the replies | One running machine must suffice, and two reused ones would outvote it |
+| Also count the `--machines` of each server, in a new field | Planned, and dropped: a removed machine can be added to another pool without an edit of its list, and that pool would then know every machine |
 | **The pool that knows the most machines of the URL** | Chosen |
 
 A pool *knows* a machine that has replied with its ID, that is in its table, or that is the source of a partition's latest move. So a removed machine usually still counts for the pool that removed it.

@@ -57,11 +57,14 @@ TEST_F(TwoPoolsTest, NewHostIgnoresAFileOfTheOtherPoolThatHasOverwrittenAReplica
     const Result<ReplicaStatus> status = client.fetch_status();
     return status && status->identity.is_known() && status->identity.pool_id != pool_id;
   }));
-  EXPECT_EQ(REQUIRE(join_pool(url_).read_file("saved")), "content");
+  EXPECT_THAT(run_poolfs_checked({"export", url_}), HasSubstr("saved"));
 }
 
 TEST_F(TwoPoolsTest, GrowthExtendsNoFileOfTheOtherPool) {
+  const MachineTable table = load_table();
   reuse_address();
+  // This report selects the files of a growth that is already running.
+  EXPECT_ERRNO(fetch_partition_report(table, 1, key_).replicas[0].status, EINVAL);
   const std::string sizes = list_file_sizes(4);
   expect_refusal({"grow", url_, "--size=256M"}, "has another pool");
   EXPECT_EQ(list_file_sizes(4), sizes);
@@ -72,11 +75,9 @@ TEST_F(TwoPoolsTest, HostDoesNotAdoptTheTableOfTheOtherPool) {
   run_poolfs_checked({"machine", "add", other_url_, machines_[6].address});
   const auto ring = std::make_shared<RingDirectory>(3, fetch_reply(0).pool_id);
   const std::string other_address = fetch_reply(6).table.list_members()[0][0];
-  ReplicaLocator locator({machines_[0].address, other_address}, key_, ring,
-                         std::make_shared<TaskScheduler>());
-  REQUIRE(locator.wait_for_first_primary(kCommandTimeout));
   ASSERT_GT(REQUIRE(ControlClient(other_address, key_).fetch_status()).table_version, 0);
-  EXPECT_EQ(REQUIRE(locator.find_primary()).address, machines_[0].address);
+  ReplicaLocator locator({other_address}, key_, ring, std::make_shared<TaskScheduler>());
+  EXPECT_ERRNO(locator.wait_for_first_primary(kCommandTimeout), EHOSTDOWN);
   EXPECT_EQ(ring->get_table_version(), 0);
 }
 
