@@ -22,7 +22,6 @@ The classes and attempts are recorded by area: [names](leads-of-names.md), [page
 
 ## Calls that fail or wait
 
-- If both servers of a member are killed between the removal of their start file and the record of its successor, the member waits for `promote --force`.
 **Mappings, writes and programs**
 
 - A fault on a file's last page beside a local append can [fail the page's saving](../bugs/write-back-zeroes-appended-records.md) with EIO.
@@ -70,7 +69,6 @@ The classes and attempts are recorded by area: [names](leads-of-names.md), [page
 - In 2 of about 130 recorded histories, `poolfs run` served no open on a host without a fault (run). The results were right. A process whose connection has failed uses the mount until the next mount event.
 - Each stalled upload, and each stalled download of up to 2 MiB, keeps up to 4 MiB in the daemon until the idle timeout. `poolfs go-cache` holds a whole output in memory.
 - `machine add` does not notice beforehand that a target's port is in use. The move then waits, and that server cannot restart (seen once, without a script).
-- In a durable ring, the stall timeouts of one disk's files add up, so a call can take 4 s (2 of 6 stalls).
 
 ## Not tested
 

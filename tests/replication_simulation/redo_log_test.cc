@@ -3,6 +3,7 @@
 #include <future>
 
 #include "common/bits.h"
+#include "pool/integrity/batch_history.h"
 #include "replication_simulation/simulator/durable_storage.h"
 #include "simulation/test_scale.h"
 
@@ -125,6 +126,19 @@ TEST_F(RedoLogThreadTest, ReplyWaitsOnlyForAChangeOfItsBytes) {
     EXPECT_EQ(overlapping_reply.wait_for(kObservationDuration), std::future_status::timeout);
   }
   EXPECT_EQ(overlapping_reply.get().log_position, log_.get_appended_position());
+}
+
+TEST_F(RedoLogThreadTest, ReplyThatIsNotHeldNamesADurablePosition) {
+  constexpr uint64_t kPosition = 7;
+  {
+    const LoggedChange change(&log_, Region{kBatchHistoryOffset, sizeof(Word)});
+    words_[to_integer(kBatchHistoryOffset) / sizeof(Word)] = {.value = kPosition, .tag = 1};
+  }
+  const ReplyCondition condition = start_reply(kOtherRegion).get();
+  EXPECT_EQ(condition.log_position, 0);
+  EXPECT_EQ(condition.history_position, 0);
+  ASSERT_TRUE(log_.flush_changes());
+  EXPECT_EQ(start_reply(kOtherRegion).get().history_position, kPosition);
 }
 
 TEST_F(RedoLogThreadTest, ChangeWaitsOnlyForAReleaseOfItsPages) {
