@@ -2,6 +2,7 @@
 
 #include "fs/images/holder_identity.h"
 #include "fs/images/holder_records.h"
+#include "fs/inode/inode.h"
 #include "fs/transfer_support.h"
 
 namespace poolfs {
@@ -20,6 +21,19 @@ Result<void> add_image_holder(FileSystem& file_system, const Caller& caller, uin
   const ImageRecord record = TRY(volume.run(caller, Access::kCoordinate, add_holder));
   volume.get_held_images().insert_record(image_index, std::make_shared<ImageRecord>(record));
   return {};
+}
+
+Result<void> store_image_use(FileSystem& file_system, const Caller& caller, uint32_t image_index) {
+  const auto store_use = [&](Context& context) -> Result<void> {
+    const ImageRecord record = TRY(load_readable_image_record(context.txn, image_index));
+    Inode file = TRY(load_inode(context, record.file));
+    return store_time(context, file, kAccessTimeWord, context.get_time());
+  };
+  Result<void> result =
+      TransferSupport::get_volume(file_system).run(caller, Access::kCoordinate, store_use);
+  // An image that is removed, revoked or damaged must still be released.
+  return is_corruption(result) || (!result && result.error().code == ESTALE) ? Result<void>()
+                                                                             : result;
 }
 
 Result<void> release_image_holder(FileSystem& file_system, const Caller& caller,

@@ -17,6 +17,9 @@ namespace poolfs {
 // ESTALE if the image has been removed or revoked.
 Result<void> add_image_holder(FileSystem& file_system, const Caller& caller, uint32_t image_index,
                               const ImageHolder& holder);
+// For a mount that releases an image which a job may still use. A removal then waits for its idle
+// time from now. It is the access time of the image's file, which no reader changes.
+Result<void> store_image_use(FileSystem& file_system, const Caller& caller, uint32_t image_index);
 // Reverts add_image_holder() of this host. Idempotent.
 Result<void> release_image_holder(FileSystem& file_system, const Caller& caller,
                                   uint32_t image_index, const ImageHolder& holder);

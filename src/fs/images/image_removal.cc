@@ -54,7 +54,14 @@ Result<bool> try_unlink_file(Context& context, const ImageRecord& image) {
   }
   // Nobody can open a file whose record is damaged. `fsck --repair` frees it once it has no link.
   if (is_corruption(file)) return true;
-  if (TRY(file).record.get_eviction_mark() == 0) {
+  // A mount stores this time before it clears its hazard slot. `image add` sets an earlier one.
+  const InodeTimes times = TRY(load_times(context, TRY(file)));
+  const std::chrono::nanoseconds age(context.get_time() - times[kAccessTimeWord]);
+  if (times[kAccessTimeWord] > times[kChangeTimeWord] && image.idle_seconds != 0 &&
+      age < std::chrono::seconds(image.idle_seconds)) {
+    return make_error(EBUSY, "a mount has used the image within the last {} s", image.idle_seconds);
+  }
+  if (file->record.get_eviction_mark() == 0) {
     TRY(mark_for_eviction(context, *file));
     return false;
   }

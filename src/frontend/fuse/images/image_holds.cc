@@ -40,7 +40,7 @@ ImageHolds::~ImageHolds() {
     }
     std::this_thread::sleep_for(kUnmountPollInterval);
   }
-  for (auto& [index, hold] : holds_) hold.use.lookup_count = 0;
+  for (auto& [index, hold] : holds_) hold.use = {.was_forgotten_early = is_replaced_};
   // An unreachable server must not delay the exit for its whole reconnect timeout.
   std::stop_source timeout;
   const std::jthread timer([&](const std::stop_token& stop_token) {
@@ -96,7 +96,10 @@ void ImageHolds::add_lookup(InodeNumber inode) {
 void ImageHolds::forget_lookups(InodeNumber inode, uint64_t lookup_count) {
   update_use(inode, [&](Use& use) {
     use.lookup_count -= lookup_count;
-    if (use.lookup_count == 0) use.last_time.reset();
+    if (use.lookup_count != 0) return;
+    use.was_forgotten_early =
+        !use.is_idle && (use.was_forgotten_early || use.last_time || !use.is_retiring);
+    use.last_time.reset();
   });
 }
 
@@ -120,7 +123,17 @@ std::set<ImageHolds::Name> ImageHolds::take_absent_names(uint32_t image_index, s
 }
 
 void ImageHolds::record_use(InodeNumber inode) {
-  update_use(inode, [](Use& use) { use.last_time = Clock::now(); });
+  update_use(inode, [](Use& use) {
+    use.last_time = Clock::now();
+    use.is_idle = false;
+  });
+}
+
+void ImageHolds::record_idle_image(InodeNumber inode) {
+  update_use(inode, [](Use& use) {
+    use.last_time = Clock::now();  // The next attempt follows another idle period.
+    use.is_idle = true;
+  });
 }
 
 void ImageHolds::record_retirement(InodeNumber inode) {
@@ -142,9 +155,13 @@ Result<void> ImageHolds::release_forgotten_images(const std::stop_token& stop_to
   std::unique_lock lock(mutex_);
   for (auto position = holds_.begin(); position != holds_.end();) {
     Hold& hold = position->second;
+    hold.use.is_idle = false;
     if (hold.use.lookup_count == 0) {
+      const bool stores_use = hold.use.was_forgotten_early;
       if (hold.use.is_retiring) retired_indices_.insert(position->first);
       TRY(change_hold(lock, hold, State::kReleased, [&]() -> Result<void> {
+        if (stores_use)
+          TRY(store_image_use(file_system_, {.stop_token = stop_token}, position->first));
         TRY(release_image_holder(file_system_, {.stop_token = stop_token}, position->first,
                                  TRY(holder_)));
         hold.file.reset();

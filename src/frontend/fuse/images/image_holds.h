@@ -27,6 +27,9 @@ class ImageHolds {
     // Absent if the image has had no use since the kernel last forgot it.
     std::optional<Clock::time_point> last_time{};
     bool is_retiring = false;
+    // The kernel has forgotten the image within its idle time, as under memory pressure.
+    bool was_forgotten_early = false;
+    bool is_idle = false;    // This daemon is making the kernel forget it.
     std::set<Name> names{};  // Under which the kernel may have the root.
   };
   // Counts as one lookup.
@@ -49,6 +52,10 @@ class ImageHolds {
   // pruned.
   void record_absent_name(InodeNumber directory, const BindingKey& key);
   void record_use(InodeNumber inode);
+  // The idle time has passed. That holds until the next use or release_forgotten_images().
+  void record_idle_image(InodeNumber inode);
+  // The jobs of this mount continue on another, so its end does not make their images idle.
+  void record_replacement() { is_replaced_ = true; }
   // The first call counts as a use: a job may have just resolved the name from the kernel's cache.
   void record_retirement(InodeNumber inode);
 
@@ -76,6 +83,7 @@ class ImageHolds {
 
   FileSystem& file_system_;
   const Result<ImageHolder> holder_;
+  std::atomic<bool> is_replaced_ = false;
   std::mutex mutex_;
   std::condition_variable_any state_change_;
   std::map<uint32_t, Hold> holds_;

@@ -102,7 +102,7 @@ Result<void> PoolHandler::drop_idle_image(const ImageRecord& image,
   const std::chrono::seconds idle_time(image.is_revoked() ? 0 : image.idle_seconds);
   if (use.lookup_count == 0 || (use.last_time && Clock::now() - *use.last_time < idle_time))
     return {};
-  image_holds_->record_use(root);  // The next attempt follows another idle period.
+  image_holds_->record_idle_image(root);
   const auto is_in_image = [&](InodeNumber inode) { return get_image_index(inode) == index; };
   const auto is_handle_in_image = [&](const Handle& handle) {
     return is_in_image(handle.file.get_initial_attributes().inode);

@@ -3,6 +3,7 @@
 
 #include "common/caller.h"
 #include "frontend/access/token_file.h"
+#include "frontend/fuse/images/image_holds.h"
 #include "frontend/fuse/pool_handler.h"
 #include "frontend/fuse/requests/reply_encoding.h"
 #include "frontend/mount_api/entry_state.h"
@@ -148,6 +149,7 @@ Reply PoolHandler::run_ioctl(const RequestContext& context) {
                                              file_system_, context.caller, directory))});
     case kClaimMountIoctl:
       if (!is_superuser(context.caller)) return make_error(EPERM);
+      image_holds_->record_replacement();
       remount_monitor_.apply_mount_mode();  // The mount is about to leave the mount table.
       return context.request.write_reply(
           fuse_ioctl_out{},
