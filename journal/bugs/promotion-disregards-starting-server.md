@@ -14,7 +14,7 @@
 | Closes each connection at once | `promote` could not tell that from a TCP proxy in front of a stopped server |
 | **Accepts them, and keeps those that are still open** | One descriptor for each waiting client |
 
-A server that has not loaded its machine table yet still counts as stopped. That step takes at most a few timeouts of 1 s, whatever the size of the pool.
+A server that has not loaded its machine table yet still counts as stopped. That step takes a few timeouts of 1 s and of the name service, whatever the size of the pool.
 A server that does not know its name serves no file, so `promote` also refuses while such a server answers at a listed machine.
 
 **Test.** `tests/regressions/machines/promote_disregards_starting_server.py`, and `promote_disregards_server_without_name.py` beside it.
