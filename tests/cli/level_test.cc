@@ -56,6 +56,8 @@ TEST_P(RollingUpgradeTest, ActivatesOnlyAfterEveryServerAndHostIsUpgraded) {
   upgrade_daemon({"--server", "--replica=0"});
   expect_failure(activate_level(), kMissingSupport);
   upgrade_daemon({"--server", "--replica=1"});
+  expect_failure(activate_level(), "an arbiter of server");
+  upgrade_daemon({"--server"});  // Includes the arbiter.
   expect_failure(activate_level(), kMissingSupport + ", or");
   EXPECT_THAT(run_poolfs_checked({"status", url}), HasSubstr("1 of 2 hosts support a later one"));
   cluster.restart_host(0);  // A downgrade.

@@ -1,9 +1,15 @@
+#include <thread>
+
 #include "cli/command.h"
 #include "poolfs/admin.h"
 #include "tools/replicas/activate_level.h"
 
 namespace poolfs {
 namespace {
+
+// A replica learns the level of a restarted arbiter only at its next poll.
+constexpr std::chrono::seconds kArbiterTimeout{3};
+constexpr std::chrono::milliseconds kArbiterPollInterval{100};
 
 struct UpgradeArguments {
   PoolArguments pool;
@@ -23,10 +29,13 @@ Result<int> add_base_checksums(const PoolArguments& pool) {
 Result<int> run_activation(const PoolArguments& arguments) {
   const auto pool = TRY(open_pool_with_timeout(arguments));
   std::vector<MemberReport> members;
-  if (pool->is_remote()) {
+  const auto deadline = std::chrono::steady_clock::now() + kArbiterTimeout;
+  while (pool->is_remote()) {
     members = fetch_member_reports(TRY(parse_pool_url(arguments.location)),
                                    TRY(load_token_key(arguments.options.token_file)),
                                    {.timeout = kCommandReconnectTimeout});
+    if (check_arbiter_levels(members) || std::chrono::steady_clock::now() >= deadline) break;
+    std::this_thread::sleep_for(kArbiterPollInterval);
   }
   const uint32_t previous_level = TRY(activate_highest_level(pool, members));
   if (previous_level == get_highest_level()) {

@@ -10,12 +10,6 @@ Result<void> check_server_levels(std::span<const MemberReport> members, uint32_t
   for (size_t index = 0; index < members.size(); ++index) {
     const MemberReport& member = members[index];
     for (const auto& [address, status] : member.replicas) {
-      if (status && status->highest_level >= level && status->arbiter_level < level) {
-        return make_error(EBUSY,
-                          "an arbiter of server {} does not answer, or does not support level {}; "
-                          "start or upgrade it",
-                          address, level);
-      }
       // A member with two current copies no longer needs a further server that its URL names.
       if (status ? status->highest_level >= level : member.get_copy_count() == 2) continue;
       if (!status) {
@@ -47,12 +41,26 @@ Result<FileDescriptor> exclude_servers(const Pool& pool) {
 
 }  // namespace
 
+Result<void> check_arbiter_levels(std::span<const MemberReport> members) {
+  for (const MemberReport& member : members) {
+    for (const auto& [address, status] : member.replicas) {
+      if (!status || status->arbiter_level >= get_highest_level()) continue;
+      return make_error(EBUSY,
+                        "an arbiter of server {} does not answer, or does not support level {}; "
+                        "start or upgrade it",
+                        address, get_highest_level());
+    }
+  }
+  return {};
+}
+
 Result<uint32_t> activate_highest_level(const std::shared_ptr<Pool>& pool,
                                         std::span<const MemberReport> members) {
   const uint32_t previous_level = TRY(read_active_level(pool));
   const uint32_t level = get_highest_level();
   if (previous_level == level) return previous_level;
   TRY(check_server_levels(members, level));
+  TRY(check_arbiter_levels(members));
   const FileDescriptor server_lock = TRY(exclude_servers(*pool));
   TRY(activate_level(pool, level));
   return previous_level;
