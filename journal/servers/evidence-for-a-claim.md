@@ -6,7 +6,7 @@ Any small packet, in one direction, counted as proof that a replica can serve. A
 or behind [a rejecting firewall](../bugs/reset-log-lets-unreachable-primary-win.md), therefore won against its healthy partner, and then had the only copy.
 The simulator listed 17 faults by hand, and had neither resets nor size limits.
 
-The missing invariant: a replica wins only after large packets have passed in both directions, to the arbiter and to a host.
+The missing invariant: a replica wins only after large packets have passed in both directions, to a host or else to the arbiter.
 
 ## Options
 
@@ -18,6 +18,9 @@ The missing invariant: a replica wins only after large packets have passed in bo
 | | Only a delivered reply to a batch | A claiming primary delivers none, and an overloaded one would hand over |
 | | A field in the request that repeats the claim's ID | Hosts of level 1 lack it, so each stop of a rolling upgrade would pause them for 2 s |
 | | A second request on the same connection (chosen) | It needs nothing new from a host. The status between both is padded, and so is the second request |
+| Who notices that only the hosts' packets are limited? | The primary, by counting only large exchanges as contact | A host that is idle, or has only small calls, would look cut off |
+| | Padding on every poll | 18 MB/s for each replica of 1,000 idle hosts |
+| | A host that is stalled for 500 ms probes the primary, and then the backup (chosen) | It costs nothing without a stall. Two lost probes are required, since one host with a lossy link would otherwise move the role. An overloaded primary is not probed |
 | How long does a claim wait without hosts? | Five timeouts, as before | It hung the tests that kill a server under a timeout of an hour, and would leave such a pool without a primary for five |
 | | 1.6 s more than the timeout, and at most 3.2 s (chosen) | The partner may learn of the log's end one timeout later |
 
@@ -28,10 +31,12 @@ With deferred claims that would have been the usual outcome. A candidate now wit
 
 The plan padded only the messages to the arbiter. In the simulator, a machine whose large packets reach only the arbiter needs the padded status as well.
 
+The first version required the padded exchange with the arbiter for every claim. An arbiter behind a wrong MTU then [prevented every failover](../bugs/arbiter-without-large-packets-prevents-failover.md).
+
 Without a prompt poll, each failover took the hosts' stall timeout of 100 ms. The partner then counted as silent, and three such failovers excluded it under rule 22.
 A host now polls when its connection to the backup fails, at most once a second.
 
 ## The simulator
 
 `ReplicaCutTest` cuts the primary or the backup from each subset of partner, arbiter and hosts, in each direction, by dropping, by resets, or by a size limit. It also cuts the arbiter a second earlier.
-That is 224 cases for each mode. Each requires continuous service from 3.5 s on, and that the loss of a machine that hosts cannot use loses nothing.
+That is 224 cases for each mode. Each requires continuous service from 3.5 s on (4.5 s if only hosts lose large packets), and that the loss of a machine that hosts cannot use loses nothing.

@@ -34,7 +34,10 @@ Replies then wait for the comparison, and for 2 s of chunk transfers. A rule by 
 ## Limits of the buffer
 
 The primary counts the staged bytes, and sends `kLogStagingEnd` before the record that exceeds the limit. So both ends agree without a further reply. The target is incomplete from there on, as it was before.
-The target stores its buffer in one step, and answers nothing meanwhile. That delays no host during a resumption, where the limit is 256 MiB. While the primary serves, the limit is 8 MiB, the size of the largest change of a durable log.
+The target stores its buffer in one step, and answers nothing meanwhile. That delays no host during a resumption, where the limit is up to 256 MiB. While the primary serves, the limit is 8 MiB, the size of the largest change of a durable log.
+
+At first, a target buffered up to 256 MiB for every resumption, also for a copy that would not fit. Independent testing [measured that](../bugs/resumption-buffers-missed-data-in-memory.md).
+The primary now withholds the chunks until the comparison has ended, and the limit beside a sole file is 32 MiB.
 
 A target with unreadable pages does not stage, since it erases them first. Neither does one whose damage has no location, since the new record would validate its checksum.
 

@@ -8,6 +8,8 @@ namespace {
 
 // The period of the log's probes, the long timeout, and a failover.
 constexpr Duration kMaxOutageTime = 3500ms;
+// If only the hosts' probes are lost, the second one times out this much later.
+constexpr Duration kHostProbeDelay = 1s;
 constexpr std::array kCutModeNames = {"drop", "reset", "drop_large"};
 
 struct CutCase {
@@ -28,14 +30,17 @@ Result<void> run_cut(const CutCase& cut, uint64_t seed) {
   Fault first_fault(cluster, first_kind, machine);
   if (cut.loses_arbiter_first) TRY(cluster.run_for(1s));
   Fault fault(cluster, cut.kind, machine);
-  TRY(cluster.run_for(kMaxOutageTime));
+  const uint8_t peers = cut.kind.blocked_receivers | cut.kind.blocked_senders;
+  const bool needs_host_probes =
+      cut.kind.cut_mode == CutMode::kDropLarge && (peers & kReplicas) == 0;
+  TRY(cluster.run_for(kMaxOutageTime + (needs_host_probes ? kHostProbeDelay : 0s)));
   for (int index = 0; index < 10; ++index) {
     TRY(cluster.wait_for_service(kMaxFailoverTime));
     TRY(cluster.run_for(300ms));
   }
   // A machine that cannot serve the hosts never has the only copy.
   std::optional<Fault> destruction;
-  if (((cut.kind.blocked_receivers | cut.kind.blocked_senders) & kHosts) != 0) {
+  if ((peers & kHosts) != 0) {
     destruction.emplace(cluster, get_fault_kind("destroy"), machine);
     TRY(cluster.wait_for_service(kMaxFailoverTime));
   }
@@ -58,9 +63,6 @@ TEST_P(ReplicaCutTest, NoCutOfOneMachineStopsTheMember) {
                            .cut_mode = GetParam()};
       for (const bool is_primary : {false, true}) {
         for (const bool loses_arbiter_first : {false, true}) {
-          // Open: regressions/record/primary_without_large_packets_to_hosts_keeps_its_role.py.
-          if (GetParam() == CutMode::kDropLarge && is_primary && (peers & ~kArbiters) == kHosts)
-            continue;
           if (loses_arbiter_first && (peers & kArbiters) == 0) continue;
           const Result<void> result = run_cut({kind, is_primary, loses_arbiter_first}, ++seed);
           EXPECT_TRUE(result) << fmt::format(

@@ -232,6 +232,31 @@ TEST(ReplicaHandoverTest, BackupWithoutAStatusOfItsPrimaryCausesNoFailover) {
   EXPECT_EQ(run_catch_up(), 0);
 }
 
+// Each flush exceeds the failover timeout.
+TEST(ReplicaHandoverTest, SlowFlushesOfTheRecordsCauseNoFailover) {
+  const auto run_move = []() -> Result<void> {
+    Cluster cluster(0, {.has_preferred_primary = true, .is_durable = true}, {});
+    const RedundantPair pair = TRY(check_recovery(cluster));
+    for (ServerMachine* machine : {pair.primary, pair.backup}) machine->set_flush_time(600ms);
+    ServerMachine& target = cluster.add_replica(pair.backup->get_address());
+    const auto has_role = [&](ReplicaRole role) {
+      return [&target, role] { return target.get_status()->role == role; };
+    };
+    TRY(cluster.run_until(has_role(ReplicaRole::kJoining), 10s, "the join"));
+    target.set_flush_time(600ms);
+    TRY(cluster.run_until(has_role(ReplicaRole::kPrimary), 20s, "the second handover"));
+    TRY(cluster.wait_for_redundancy());
+    TRY(cluster.wait_for_service(6s));
+    for (const ServerMachine* machine : {pair.primary, pair.backup, &target}) {
+      if (machine->get_status()->failover_count != 0)
+        return make_error(EIO, "{} has had a failover", machine->get_address());
+    }
+    return {};
+  };
+  const Result<void> result = run_move();
+  EXPECT_TRUE(result) << describe_error(result.error());
+}
+
 TEST_F(ReplicaRaceTest, ReplicaThatReachesOnlyTheArbiterLosesTheTicket) {
   for (int index = 0; index < 20; ++index) {
     const Result<RedundantPair> pair = check_recovery(cluster_);

@@ -17,6 +17,9 @@ class ChangeLog {
  public:
   virtual ~ChangeLog() = default;
 
+  // Covers every change that has ended. It becomes durable without a further call.
+  virtual uint64_t get_appended_position() const = 0;
+  virtual uint64_t get_durable_position() const = 0;
   // Returns once every change that has ended is durable. No LoggedChange may exist in this thread.
   // A failure of this function or the next one is permanent, and stops the server's output.
   virtual Result<void> flush_changes() = 0;

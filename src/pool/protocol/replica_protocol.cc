@@ -14,9 +14,9 @@ ByteBuffer encode_status_request(const StatusRequest& request, bool is_padded) {
 }
 
 // decode_status() skips the padding, like the spaces between the addresses.
-ByteBuffer encode_status(const ReplicaStatus& status) {
+ByteBuffer encode_status(const ReplicaStatus& status, bool is_padded) {
   std::string text = fmt::format("{}", fmt::join(status.peer_addresses, " "));
-  if (status.is_claim_deferred != 0) text.append(kProbeSize, ' ');
+  if (is_padded) text.append(kProbeSize, ' ');
   return make_frame<ReplicaStatusFields>(FrameType::kStatus, status, text);
 }
 

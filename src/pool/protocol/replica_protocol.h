@@ -29,8 +29,8 @@ enum class ReplicaRole : uint8_t {
   kUnreplicated,  // A server that was started without a peer.
 };
 
-// Why a backup asks for the primary's role.
-enum class HandoverReason : uint8_t { kNone, kHostsCutOff, kMove };
+// Why a backup asks for the primary's role. Level 1 takes kProbesLost for kHostsCutOff.
+enum class HandoverReason : uint8_t { kNone, kHostsCutOff, kMove, kProbesLost };
 
 // What a replica has found about the speed of its partner.
 enum class PartnerState : uint32_t {
@@ -53,12 +53,14 @@ struct MemberIdentity {
   bool is_known() const { return file_size != 0; }
 };
 
-// A replica of the same member appends its own address.
+// A replica of the same member appends its own address. The reply to a padded request is padded.
 struct StatusRequest {
   uint64_t message_size = sizeof(StatusRequest);
   uint64_t request_id = 0;  // Of a replica: its `state_id`.
   uint64_t process_id = 0;  // 0 from a host.
   uint64_t is_stalled = 0;  // Of a host: its calls wait for the primary.
+  // From level 2 on. Of a host: its large packets reach this backup, and not the primary.
+  uint64_t has_lost_probes = 0;
 };
 
 struct ReplicaStatusFields {
@@ -196,7 +198,7 @@ struct BackupRoute {
 enum class BackupAnswer : uint8_t { kObsolete, kCurrent, kApplied };
 
 ByteBuffer encode_status_request(const StatusRequest& request, bool is_padded);
-ByteBuffer encode_status(const ReplicaStatus& status);
+ByteBuffer encode_status(const ReplicaStatus& status, bool is_padded = false);
 Result<ReplicaStatus> decode_status(const Frame& frame);
 
 const char* get_role_name(ReplicaRole role);

@@ -79,8 +79,8 @@ class RedoLog final : public ChangeLog {
   // from the memory, although no checkpoint has to write them.
   Result<std::vector<Region>> find_damaged_image_pages(Region region);
 
-  // Covers every change that has ended.
-  uint64_t get_appended_position() const { return appended_position_; }
+  uint64_t get_appended_position() const override { return appended_position_; }
+  uint64_t get_durable_position() const override { return durable_position_; }
   // For `operations` that have been executed.
   ReplyCondition find_reply_condition(std::span<const PoolOperation> operations);
   // If one of these two returns false, `waker` runs when another call might not. Without space, a

@@ -7,6 +7,8 @@ void Replica::handle_status_as_target(const std::string& address, const ReplicaS
   if (is_receiving(peer.backup_log_id) || is_receiving(peer.join_log_id)) {
     state_.contact_tick = tick_count_;
     primary_ = {address, peer};
+  } else if (role_ == ReplicaRole::kSuspended && peer.backup_log_id == record_.log_id + 1) {
+    state_.contact_tick = tick_count_;  // The new primary holds that log during its flush.
   } else if (role_ == ReplicaRole::kBackup && is_replacement(peer)) {
     // The newcomer names this replica as its peer, and therefore replaces the primary.
     if (!is_cut_off_from_hosts_) request_handover(HandoverReason::kMove);
@@ -26,7 +28,10 @@ bool Replica::should_withdraw(const ReplicaStatusFields& peer) const {
 }
 
 void Replica::request_handover(HandoverReason reason) {
-  if (get_status().handover_reason == HandoverReason::kMove) return;  // That needs no condition.
+  // The primary has fewer conditions for these two.
+  const HandoverReason standing_reason = get_status().handover_reason;
+  if (standing_reason == HandoverReason::kMove || standing_reason == HandoverReason::kProbesLost)
+    return;
   state_.handover_reason = reason;
   state_.handover_expiry_tick = tick_count_ + options_.timeout_tick_count / 2;
 }

@@ -1,10 +1,15 @@
 #include "server/replication/log_receiver.h"
 
+#include <malloc.h>
+
 #include <array>
 
 #include "common/bits.h"
 
 namespace poolfs {
+
+// The allocator would keep the memory of this many staged bytes.
+constexpr uint64_t kMinTrimmedSize = uint64_t{16} << 20;
 
 std::vector<Region> list_record_regions(std::span<const std::byte> bytes, uint64_t chunk_size) {
   std::vector<Region> regions;
@@ -61,6 +66,7 @@ Result<void> LogReceiver::store_staged_records() {
     const auto& [type, body] = staged_records_.front();
     TRY(store_record({type, body}));
   }
+  if (copied_bytes_ >= kMinTrimmedSize) malloc_trim(0);
   return {};
 }
 

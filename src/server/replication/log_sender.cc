@@ -47,17 +47,27 @@ bool LogSender::is_copy_complete() const {
 
 void LogSender::reserve_staged_size(uint64_t size) {
   if (!appended_.is_staged) return;
-  if (size <= remaining_staged_size_) {
-    remaining_staged_size_ -= size;
-    return;
-  }
+  if (size > remaining_staged_size_) return end_staging();
+  remaining_staged_size_ -= size;
+}
+
+void LogSender::end_staging() {
   appended_.is_staged = false;
   begin_record(FrameType::kLogStagingEnd, 0);
 }
 
+void LogSender::release_records() {
+  if (is_held()) stream_->append_bytes(*std::exchange(held_bytes_, {}));
+}
+
+void LogSender::append_bytes(std::span<const std::byte> bytes) {
+  if (is_held()) return append_to_buffer(*held_bytes_, bytes);
+  stream_->append_bytes(bytes);
+}
+
 void LogSender::begin_record(FrameType type, size_t body_size) {
-  stream_->append_bytes(get_bytes(static_cast<uint32_t>(body_size)));
-  stream_->append_bytes(get_bytes(type));
+  append_bytes(get_bytes(static_cast<uint32_t>(body_size)));
+  append_bytes(get_bytes(type));
   appended_.size += kFrameHeaderSize + body_size;
   unacknowledged_.push_back(appended_);
 }
@@ -65,8 +75,8 @@ void LogSender::begin_record(FrameType type, size_t body_size) {
 void LogSender::append_record(FrameType type, std::span<const std::byte> header,
                               std::span<const std::byte> payload) {
   begin_record(type, header.size() + payload.size());
-  stream_->append_bytes(header);
-  stream_->append_bytes(payload);
+  append_bytes(header);
+  append_bytes(payload);
 }
 
 void LogSender::append_effects(std::span<const Effect> effects, const LogPoint& point,
@@ -76,10 +86,10 @@ void LogSender::append_effects(std::span<const Effect> effects, const LogPoint& 
   reserve_staged_size(body_size);
   appended_.point = point;
   begin_record(FrameType::kLogEffects, body_size);
-  stream_->append_bytes(get_bytes(EffectsHeader{subscriber_id}));
+  append_bytes(get_bytes(EffectsHeader{subscriber_id}));
   for (const Effect& effect : effects) {
-    stream_->append_bytes(get_bytes(EffectHeader{effect.offset, effect.bytes.size()}));
-    stream_->append_bytes(effect.bytes);
+    append_bytes(get_bytes(EffectHeader{effect.offset, effect.bytes.size()}));
+    append_bytes(effect.bytes);
   }
 }
 
@@ -166,13 +176,13 @@ bool LogSender::append_chunk(const std::function<bool(uint64_t mark_id)>& is_mar
 }
 
 bool LogSender::continue_copy(const std::function<bool(uint64_t mark_id)>& is_mark_final) {
-  if (!requested_chunks_.empty() &&
+  if (!requested_chunks_.empty() && !are_chunks_withheld() &&
       appended_.chunk_count - acknowledged_.chunk_count < options_.max_sent_chunk_count &&
       append_chunk(is_mark_final)) {
     return true;
   }
-  const uint64_t pending_count =
-      appended_.hash_count - acknowledged_.hash_count + requested_chunks_.size();
+  const uint64_t pending_count = appended_.hash_count - acknowledged_.hash_count +
+                                 (are_chunks_withheld() ? 0 : requested_chunks_.size());
   if (appended_.hash_count == required_hash_count_ || pending_count >= kMaxPendingHashCount) {
     return false;
   }
@@ -209,6 +219,9 @@ Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
     requested_chunks_.push_back(chunk_index);
     chunks_.prefetch_chunk(chunk_index);
   }
+  if (appended_.is_staged &&
+      requested_chunks_.size() * options_.chunk_size > remaining_staged_size_)
+    end_staging();
   while (!unacknowledged_.empty() && unacknowledged_.front().size <= applied_size) {
     acknowledged_ = unacknowledged_.front();
     unacknowledged_.pop_front();
@@ -219,8 +232,9 @@ Result<void> LogSender::handle_acknowledgement(const Frame& frame) {
 }
 
 bool LogSender::handle_tick() {
+  if (is_held()) return true;
   if (++tick_count_ % (options_.get_long_timeout() / kProbesPerLongTimeout) == 0) append_probe();
-  if (has_pending_chunks()) ++transfer_tick_count_;
+  if (has_pending_chunks() && !are_chunks_withheld()) ++transfer_tick_count_;
   load_.handle_tick();
   stream_->set_busy(load_.is_busy());
   return ++silent_tick_count_ <= options_.timeout_tick_count &&

@@ -28,7 +28,7 @@ struct LogPoint {
 
 class LogSender {
  public:
-  // With a `max_staged_size` of 0, the target changes its file at once.
+  // The log begins held. With a `max_staged_size` of 0, the target changes its file at once.
   LogSender(const ReplicaOptions& options, const ReplicaFile& file, ContentChecksum& checksum,
             std::unique_ptr<LogStream> stream, const LogBegin& begin,
             const ReplicaStatusFields& target, uint64_t max_staged_size);
@@ -54,6 +54,13 @@ class LogSender {
   uint64_t get_first_unanswered_mark_id() const {
     return page_requests_.get_first_unanswered_mark_id();
   }
+
+  // A held log sends no further record, and does not time out.
+  bool is_held() const { return held_bytes_.has_value(); }
+  void hold_records() {
+    if (!is_held()) held_bytes_.emplace();
+  }
+  void release_records();
 
   // For each batch of a host, also if it needs no record.
   void record_batch() {
@@ -108,8 +115,14 @@ class LogSender {
 
   // Precedes each record that stores.
   void reserve_staged_size(uint64_t size);
+  void end_staging();
+  // A staging target gets no chunk until all that differ are known to fit into its buffer.
+  bool are_chunks_withheld() const {
+    return appended_.is_staged && acknowledged_.hash_count != required_hash_count_;
+  }
   void append_marks();
   void append_probe();
+  void append_bytes(std::span<const std::byte> bytes);
   void begin_record(FrameType type, size_t body_size);
   void append_record(FrameType type, std::span<const std::byte> header,
                      std::span<const std::byte> payload = {});
@@ -124,6 +137,7 @@ class LogSender {
   const ChunkedFile chunks_;
   ContentChecksum& checksum_;
   std::unique_ptr<LogStream> stream_;
+  std::optional<ByteBuffer> held_bytes_{std::in_place};
   const LogBegin begin_;
   const uint64_t target_process_id_;
   const uint64_t target_level_;

@@ -112,6 +112,7 @@ Result<void> Replica::erase_unreadable_pages() {
   if (file_.loader == nullptr) return {};
   for (const Region& region : file_.failed_regions) {
     for (const Region& page : file_.loader->find_unreadable_pages(region)) {
+      TRY(file_.log->flush_changes());  // The record must say that the file is incomplete.
       TRY(file_.log->erase_page(page.offset));
       PageIndexes indexes;
       checksum_.append_pages(page, indexes);

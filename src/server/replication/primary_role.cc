@@ -24,8 +24,21 @@ Result<void> Replica::ensure_run_stored() {
   return {};
 }
 
+void Replica::update_held_logs() {
+  if (!run_) return;
+  for (LogSender* log : {run_->backup_log_.get(), run_->join_log_.get()}) {
+    if (log == nullptr) continue;
+    if (is_record_durable()) {
+      log->release_records();
+    } else {
+      log->hold_records();
+    }
+  }
+}
+
 void Replica::handle_primary_tick() {
   if (!run_->history_.is_intact()) return discard_file();
+  update_held_logs();
   // A target on a slow link keeps answering, while its backlog holds replies until calls fail.
   if (tick_count_ % options_.get_long_timeout() == 0 &&
       std::exchange(state_.due_sequence, run_->sequence_) > run_->released_sequence_ &&
@@ -75,6 +88,7 @@ void Replica::consider_join(const std::string& address, const ReplicaStatusField
                            peer.record.state != FileState::kUnreplicated;
     run_->begin_join(
         open_log(address, peer, environment_.generate_id(), true, is_staged ? max_staged_size : 0));
+    update_held_logs();
   } else if (has_later_history &&
              std::exchange(state_.refused_state_id, peer.state_id) != peer.state_id) {
     environment_.report_event(fmt::format(
@@ -217,14 +231,18 @@ void Replica::close_sent_log(uint64_t log_id, std::string_view cause) {
 void Replica::consider_handover(const ReplicaStatusFields& backup) {
   const bool is_move = backup.handover_reason == HandoverReason::kMove;
   if (backup.handover_reason == HandoverReason::kNone) state_.contact_tick = tick_count_;
-  const bool is_due = is_move
-                          ? !run_->join_log_
-                          : tick_count_ - state_.contact_tick > options_.timeout_tick_count * 3 / 4;
+  // The small requests of a host that has lost its probes still arrive.
+  const bool is_cut_off = backup.handover_reason == HandoverReason::kProbesLost ||
+                          tick_count_ - state_.contact_tick > options_.timeout_tick_count * 3 / 4;
+  const bool is_due = is_move ? !run_->join_log_ : is_cut_off;
   // A primary that no host reaches may not reach its arbiter either.
   const bool has_ticket =
       is_move ? tickets_.has_valid_ticket()
               : run_->backup_log_->get_acknowledged_ticket() == tickets_.get_latest_ticket().id;
-  if (!is_due || backup.has_valid_ticket == 0 || !has_ticket || run_->has_two_backups_) return;
+  if (!is_due || backup.has_valid_ticket == 0 || !has_ticket || run_->has_two_backups_ ||
+      run_->backup_log_->is_held()) {
+    return;
+  }
   is_cut_off_from_hosts_ = !is_move;
   const std::unique_ptr<LogSender> log = std::move(run_->backup_log_);
   set_role(ReplicaRole::kSuspended,

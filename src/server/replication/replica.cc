@@ -88,6 +88,7 @@ ReplicaStatus Replica::get_status() const {
   if (tick_count_ < state_.handover_expiry_tick) status.handover_reason = state_.handover_reason;
   // A handover needs a valid ticket, and accept_handover() the primary's address and status.
   if (status.handover_reason != HandoverReason::kNone && !primary_) status.has_valid_ticket = 0;
+  if (!is_record_durable()) status.has_valid_ticket = 0;
   if (run_ && run_->backup_log_) status.backup_log_id = run_->backup_log_->get_log_id();
   if (run_ && run_->join_log_) status.join_log_id = run_->join_log_->get_log_id();
   if (status.is_serving()) status.synchronized_bytes = status.required_size;
@@ -113,8 +114,8 @@ void Replica::store_record(const ReplicaRecord& record) {
     (is_retired_ ? record_retirement : store_replica_record)(file_.memory, record);
     checksum_.store_expected_sum();
   }
-  // Rule 25. After a failure, the driver sends nothing more.
-  if (file_.log != nullptr) std::ignore = file_.log->flush_changes();
+  if (file_.log != nullptr) record_position_ = file_.log->get_appended_position();
+  update_held_logs();
 }
 
 Result<void> Replica::ensure_file_marked() {
@@ -157,6 +158,8 @@ void Replica::become_sole(std::string_view cause, uint32_t min_term) {
        .term = std::max(record_.term + kSoleTermIncrement, min_term),
        .replica_id = record_.replica_id != 0 ? record_.replica_id : environment_.generate_id(),
        .partner_id = join_log != nullptr ? join_log->get_target_replica_id() : record_.partner_id});
+  // Rule 25. After a failure, the driver sends nothing more.
+  if (file_.log != nullptr) std::ignore = file_.log->flush_changes();
   tickets_.clear_tickets();
   set_role(ReplicaRole::kPrimary, fmt::format("{}; it has the only copy", cause));
   if (!run_ && !begin_run()) return;
@@ -208,7 +211,7 @@ void Replica::handle_tick() {
   } else if (receiver_ && tick_count_ - state_.contact_tick > options_.timeout_tick_count) {
     close_received_log("the primary does not answer");
   } else if (role_ == ReplicaRole::kSuspended && !tickets_.is_claiming() &&
-             tick_count_ - state_.start_tick > options_.timeout_tick_count) {
+             tick_count_ - state_.contact_tick > options_.timeout_tick_count) {
     tickets_.begin_claims();  // Rule 17: the backup may have failed during the handover.
   }
   if (should_poll) poll_servers();
@@ -272,12 +275,14 @@ Result<ByteBuffer> Replica::handle_request(const Frame& request, PollConnection*
 
 Result<ByteBuffer> Replica::handle_status_request(const Frame& frame, PollConnection* connection) {
   std::string address;
-  const auto request =
-      TRY(decode_message<StatusRequest>(FrameType::kStatusRequest, frame, address));
+  const auto request = TRY(decode_message<StatusRequest>(FrameType::kStatusRequest, frame, address,
+                                                         offsetof(StatusRequest, has_lost_probes)));
   if (request.process_id == 0) record_host_contact();
   if (request.process_id == 0) is_cut_off_from_hosts_ = false;
   if (request.process_id != 0) {
     peers_.record_request(address, request.process_id);
+  } else if (role_ == ReplicaRole::kBackup && request.has_lost_probes != 0) {
+    request_handover(HandoverReason::kProbesLost);
   } else if (role_ == ReplicaRole::kBackup && request.is_stalled != 0) {
     request_handover(HandoverReason::kHostsCutOff);
   }
@@ -293,7 +298,7 @@ Result<ByteBuffer> Replica::handle_status_request(const Frame& frame, PollConnec
   status.poller_count = environment_.count_pollers();
   status.descriptor_budget = options_.descriptor_budget;
   status.arbiter_level = environment_.get_arbiter_level();
-  return encode_status(status);
+  return encode_status(status, status.is_claim_deferred != 0 || frame.body.size() > kProbeSize);
 }
 
 void Replica::handle_promotion(const Promotion& promotion) {

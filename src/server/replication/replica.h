@@ -122,7 +122,11 @@ class Replica {
   bool is_sole() const { return run_ && run_->is_sole_; }
   bool is_paired() const { return role_ == ReplicaRole::kBackup || (run_ && run_->backup_log_); }
   uint32_t load_active_level() const;
+  // Does not wait for the disk, since the partner would take that for a failure (rule 25).
   void store_record(const ReplicaRecord& record);
+  bool is_record_durable() const {
+    return file_.log == nullptr || file_.log->get_durable_position() >= record_position_;
+  }
   Result<void> ensure_file_marked();
   void set_role(ReplicaRole role, std::string_view cause);
   void become_sole(std::string_view cause, uint32_t min_term = 0);
@@ -151,6 +155,8 @@ class Replica {
 
   // primary_role.cc.
   LogSender* find_log(uint64_t log_id) const;
+  // Holds the logs until the record is durable.
+  void update_held_logs();
   void handle_primary_tick();
   void handle_status_as_primary(const std::string& address, const ReplicaStatusFields& peer);
   void consider_join(const std::string& address, const ReplicaStatusFields& peer,
@@ -200,6 +206,7 @@ class Replica {
   const ReplicaFile file_;
   ReplicaEnvironment& environment_;
   ReplicaRecord record_;
+  uint64_t record_position_ = 0;  // Of the durable log, after the latest record.
   ContentChecksum checksum_;
   PeerTable peers_{options_};
   // What the primary or its backup last announced, for the hosts that reach only this replica.
@@ -231,8 +238,8 @@ class Replica {
   // Cleared by each change of the role.
   struct RoleState {
     uint64_t start_tick = 0;
-    // Of a target: when it last heard of its log. Of a primary: when it last heard from a host, or
-    // from a backup that had no stalled host.
+    // Of a target or a suspended primary: when it last heard of its log. Of a primary: when it last
+    // heard from a host, or from a backup that had no stalled host.
     uint64_t contact_tick = 0;
     // Of a backup: the reason stands until this tick.
     HandoverReason handover_reason = HandoverReason::kNone;

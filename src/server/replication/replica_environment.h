@@ -26,9 +26,10 @@ struct ReplicaOptions {
   uint64_t max_sent_chunk_count = 8;
   // A primary holds the replies to writes while its join's log is this far behind.
   uint64_t max_backlog_size = uint64_t{32} << 20;
-  // The bytes that the target of a join buffers before it changes a complete file. The second limit
-  // applies while the primary serves, since the target acknowledges nothing while it stores them.
+  // The bytes that the target of a join buffers before it changes a complete file: after a restart
+  // of a paired file, after that of a sole file, and while the primary serves (rule 27).
   uint64_t max_resumption_staged_size = uint64_t{256} << 20;
+  uint64_t max_sole_resumption_staged_size = uint64_t{32} << 20;
   uint64_t max_serving_staged_size = uint64_t{8} << 20;
   uint64_t min_busy_batches_per_tick = 0;  // As in LoadMonitor.
   uint64_t descriptor_budget = 0;          // For the status.

@@ -32,12 +32,13 @@ void Replica::resume_with(const std::string& address, const ReplicaStatusFields&
     record_.partner_id = 0;
   become_sole(fmt::format("{} has no role, and no later history", address));
   if (!is_sole() || !peer.can_accept_log()) return;
+  if (!is_restarted) return consider_join(address, peer, options_.max_serving_staged_size);
+  // The partner of a sole file may lack confirmed changes anyway, and any amount of them.
   consider_join(
       address, peer,
-      is_restarted ? options_.max_resumption_staged_size : options_.max_serving_staged_size);
-  if (!is_restarted || !has_join()) return;
+      was_sole ? options_.max_sole_resumption_staged_size : options_.max_resumption_staged_size);
+  if (!has_join()) return;
   run_->awaits_partner_ = true;
-  // The partner of a sole file may lack confirmed changes anyway, and any amount of them.
   run_->max_transfer_tick_count_ = was_sole ? options_.get_long_timeout() : UINT64_MAX;
 }
 

@@ -4,6 +4,9 @@ namespace poolfs {
 
 // For a stalled host to poll a replica twice, and for that to win.
 constexpr uint32_t kHostSearchTickCount = 64;
+// In the last part of a deferral, a padded exchange with the arbiter takes the place of that with a
+// host. The arbiter's own link may drop it, so it is not required after that part.
+constexpr uint32_t kPaddedPollTickCount = 80;
 
 bool TicketHolder::has_valid_ticket() const {
   return !tickets_.empty() && !is_claiming() && !is_arbiter_silent() &&
@@ -42,8 +45,8 @@ void TicketHolder::clear_tickets() {
 void TicketHolder::begin_claims() {
   claimant_id_ = environment_.generate_id();
   // The partner may learn of the log's end one timeout later.
-  deferral_tick_count_ =
-      std::min(options_.timeout_tick_count, kHostSearchTickCount) + kHostSearchTickCount;
+  deferral_tick_count_ = std::min(options_.timeout_tick_count, kHostSearchTickCount) +
+                         kHostSearchTickCount + kPaddedPollTickCount;
   silent_claim_tick_count_ = 0;
   remaining_delay_tick_count_ = claim_delay_tick_count_;
   poll_arbiter();
@@ -60,8 +63,8 @@ void TicketHolder::select_arbiter(const std::string& address) {
 }
 
 void TicketHolder::send_request(const std::string& address, const TicketId& ticket_id) {
-  // The reply that precedes a claim also proves that large packets pass in both directions.
-  const std::string padding(is_claiming() && ticket_id == TicketId() ? kProbeSize : 0, ' ');
+  const bool is_padded = is_claim_deferred() && deferral_tick_count_ <= kPaddedPollTickCount;
+  const std::string padding(is_padded ? kProbeSize : 0, ' ');
   environment_.send_request(address, make_frame(FrameType::kArbiterRequest,
                                                 ArbiterRequest{claimant_id_, ticket_id}, padding));
 }
@@ -114,7 +117,7 @@ Result<void> TicketHolder::handle_reply(const std::string& address, const Frame&
     if (remaining_delay_tick_count_ != 0) return {};
     // A claim follows a fresh reply, so that a machine that cannot receive never wins (rule 4).
     for (const Ticket& ticket : tickets_) {
-      if (ticket.arbiter_address == address && deferral_tick_count_ == 0)
+      if (ticket.arbiter_address == address && deferral_tick_count_ <= kPaddedPollTickCount)
         send_request(address, ticket.id);
     }
   } else if (reply.winner_id == claimant_id_) {

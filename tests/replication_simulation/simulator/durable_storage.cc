@@ -79,9 +79,19 @@ Result<void> DurableStorage::try_start_log(const PoolMemory& memory) {
 void DurableStorage::schedule_step(bool& is_scheduled, const Callback& step) {
   if (std::exchange(is_scheduled, true)) return;
   const auto limit = network_.get_random().choose_value<Duration>({200us, 2ms, 2ms, 20ms});
-  network_.start_timer(node_, log_, network_.choose_duration(limit), [&is_scheduled, step] {
-    is_scheduled = false;
-    step();
+  network_.start_timer(node_, log_, flush_time_ + network_.choose_duration(limit),
+                       [this, &is_scheduled, step] {
+                         is_scheduled = false;
+                         is_step_running_ = true;
+                         step();
+                         is_step_running_ = false;
+                       });
+}
+
+void DurableStorage::set_flush_time(Duration flush_time, Callback handle_wait) {
+  flush_time_ = flush_time;
+  disk_.set_sync_handler([this, handle_wait = std::move(handle_wait)] {
+    if (!is_step_running_) handle_wait();
   });
 }
 

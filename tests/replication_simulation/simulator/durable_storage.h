@@ -18,6 +18,8 @@ class DurableStorage {
   std::span<uint64_t> get_page_sums() { return page_sums_; }
   // The process stops within a flush or a checkpoint, and its machine may lose power.
   void stop_log();
+  // Each flush takes this long. `handle_wait` runs for each one outside the log's own threads.
+  void set_flush_time(Duration flush_time, Callback handle_wait);
   // `handler` runs before each release of pages.
   void set_release_handler(Callback handler) { handle_release_ = std::move(handler); }
 
@@ -32,6 +34,8 @@ class DurableStorage {
   SimulatedDisk disk_;
   std::shared_ptr<RedoLog> log_;
   Callback handle_release_ = [] {};
+  Duration flush_time_{};
+  bool is_step_running_ = false;
   bool is_flush_scheduled_ = false;
   bool is_checkpoint_scheduled_ = false;
 };

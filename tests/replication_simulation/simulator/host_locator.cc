@@ -1,5 +1,6 @@
 #include "replication_simulation/simulator/host_locator.h"
 
+#include "pool/remote/replicas/control_client.h"
 #include "server/replication/replica.h"
 
 namespace poolfs::replication_simulation {
@@ -22,9 +23,11 @@ HostLocator::HostLocator(Network& network, ServerMachines& machines, const Node&
                        [this] { handle_timer(); });
 }
 
-bool HostLocator::is_stalled() const {
-  return wait_start_time_ && network_.get_time() - *wait_start_time_ > kStallTimeout;
+Duration HostLocator::get_stall_duration() const {
+  return network_.get_time() - wait_start_time_.value_or(network_.get_time());
 }
+
+bool HostLocator::is_stalled() const { return get_stall_duration() > kStallTimeout; }
 
 void HostLocator::record_backup_failure() {
   if (std::exchange(backup_log_id_, 0) != 0) poll_servers();
@@ -38,24 +41,41 @@ void HostLocator::handle_timer() {
 
 void HostLocator::poll_servers() {
   poll_time_ = network_.get_time();
-  for (const std::string& address : addresses_) poll_server(machines_.at(address), false);
+  for (const std::string& address : addresses_)
+    poll_server(machines_.at(address), PollKind::kSmall);
 }
 
 // A poll whose predecessor has no reply uses a new connection, which needs both directions.
-void HostLocator::poll_server(ServerMachine& machine, bool is_padded) {
+void HostLocator::poll_server(ServerMachine& machine, PollKind kind) {
   std::shared_ptr<PollConnection> connection = std::exchange(idle_connections_[&machine], {});
   if (!connection && machine.get_node().is_cut_from(node_)) return;
   if (!connection) connection = std::make_shared<PollConnection>();
-  const auto handle_reply = [this, &machine, connection, is_padded](const Result<Frame>& reply) {
-    if (!reply) return;
-    idle_connections_[&machine] = connection;
-    const ReplicaStatus status = decode_status(*reply).value();
-    handle_status(machine, status);
-    if (status.is_claim_deferred != 0 && !is_padded) poll_server(machine, true);
+  const std::string& address = machine.get_address();
+  const auto is_pending = std::make_shared<bool>(kind == PollKind::kProbe);
+  const auto end_probe = [this, &address, is_pending](const Result<ReplicaStatus>& status) {
+    if (std::exchange(*is_pending, false)) probes_.record_probe(address, status);
   };
+  if (*is_pending) {
+    network_.start_timer(node_, callback_owner_, kControlTimeout,
+                         [end_probe] { end_probe(make_error(ETIMEDOUT)); });
+  }
+  const auto handle_reply = [=, this, &machine](const Result<Frame>& reply) {
+    const Result<ReplicaStatus> status = reply.and_then(decode_status);
+    end_probe(status);
+    const bool is_probe_due =
+        kind == PollKind::kSmall && probes_.begin_probe(machine.get_address(), status,
+                                                        get_stall_duration(), network_.get_time());
+    if (!status) return;
+    idle_connections_[&machine] = connection;
+    handle_status(machine, *status);
+    if (is_probe_due || (status->is_claim_deferred != 0 && kind == PollKind::kSmall))
+      poll_server(machine, is_probe_due ? PollKind::kProbe : PollKind::kPadded);
+  };
+  const StatusRequest request{.is_stalled = is_stalled(),
+                              .has_lost_probes = probes_.has_lost_probes(address)};
   machine.receive_request(node_, callback_owner_,
-                          encode_status_request({.is_stalled = is_stalled()}, is_padded),
-                          handle_reply, connection);
+                          encode_status_request(request, kind != PollKind::kSmall), handle_reply,
+                          connection);
 }
 
 void HostLocator::handle_status(ServerMachine& machine, const ReplicaStatus& status) {

@@ -1,6 +1,7 @@
 // Selects a host's primary and backup from their statuses, as ReplicaLocator does with threads.
 #pragma once
 
+#include "pool/remote/replicas/probe_tracker.h"
 #include "replication_simulation/simulator/server_machine.h"
 
 namespace poolfs::replication_simulation {
@@ -24,10 +25,13 @@ class HostLocator {
   void record_backup_failure();
 
  private:
+  enum class PollKind : uint8_t { kSmall, kPadded, kProbe };
+
+  Duration get_stall_duration() const;
   bool is_stalled() const;
   void handle_timer();
   void poll_servers();
-  void poll_server(ServerMachine& machine, bool is_padded);
+  void poll_server(ServerMachine& machine, PollKind kind);
   void handle_status(ServerMachine& machine, const ReplicaStatus& status);
 
   Network& network_;
@@ -37,6 +41,7 @@ class HostLocator {
   const Callback on_new_primary_;
   const std::shared_ptr<void> callback_owner_ = std::make_shared<int>();
   std::map<const ServerMachine*, std::shared_ptr<PollConnection>> idle_connections_;
+  ProbeTracker probes_;
   Duration poll_time_{};
   std::optional<Duration> wait_start_time_;
   ServerMachine* primary_ = nullptr;

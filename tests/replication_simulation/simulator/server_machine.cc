@@ -149,6 +149,17 @@ Result<void> ServerMachine::start_storage(ReplicaConfiguration& configuration) {
   return {};
 }
 
+void ServerMachine::set_flush_time(Duration flush_time) {
+  storage_->set_flush_time(flush_time, [this, flush_time] {
+    if (!process_ || std::exchange(node_.is_paused, true)) return;
+    static const Node kClock{"clock"};
+    network_.start_timer(kClock, process_, flush_time, [this] {
+      node_.is_paused = false;
+      network_.retry_blocked_events();
+    });
+  });
+}
+
 // Destroying a session has effects that a killed process must not have.
 void ServerMachine::stop_process() {
   is_started_ = false;

@@ -77,6 +77,8 @@ class ServerMachine {
   // The process goes on without a replica and a file.
   void remove_replica();
 
+  // For a durable replica that has a file. A step that waits for a flush pauses the machine.
+  void set_flush_time(Duration flush_time);
   // As if requests queued in the server.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 

@@ -36,6 +36,7 @@ class SimulatedDisk::OpenFile final : public DiskFile {
   }
 
   Result<void> sync_file() override {
+    disk_.handle_sync_();
     if (disk_.remaining_sync_count_-- == 0) disk_.stop_after(0);
     TRY(disk_.count_operation());
     for (const auto& [offset, bytes] : std::exchange(file_.volatile_sectors, {}))

@@ -20,6 +20,7 @@ class SimulatedDisk {
   // The result is synchronized.
   void replace_image(std::span<const std::byte> bytes);
 
+  void set_sync_handler(Callback handler) { handle_sync_ = std::move(handler); }
   // Each later write and synchronization has no effect, and fails with ECANCELED.
   void stop_after(uint64_t operation_count) { remaining_operation_count_ = operation_count; }
   // The same, from the synchronization that follows `sync_count` others.
@@ -41,6 +42,7 @@ class SimulatedDisk {
   Result<void> count_operation();
 
   Network& network_;
+  Callback handle_sync_ = [] {};
   std::array<File, kFileCount> files_;
   uint64_t remaining_operation_count_ = UINT64_MAX;
   uint64_t remaining_sync_count_ = UINT64_MAX;

@@ -201,8 +201,8 @@ ReplicaLocator::WaitScope ReplicaLocator::begin_wait() {
   return WaitScope(this);
 }
 
-bool ReplicaLocator::is_stalled() const {
-  return wait_count_ != 0 && Clock::now() - progress_time_.load() > get_stall_timeout();
+ReplicaLocator::Clock::duration ReplicaLocator::get_stall_duration() const {
+  return wait_count_ != 0 ? Clock::now() - progress_time_.load() : Clock::duration();
 }
 
 std::optional<BackupSocket> ReplicaLocator::take_backup_socket() {
@@ -271,14 +271,23 @@ ReplicaLocator::Clock::time_point ReplicaLocator::run_poller(Server& server,
                   now + kMinStallTimeout - now.time_since_epoch() % kMinStallTimeout);
 }
 
+Result<ReplicaStatus> ReplicaLocator::fetch_status(Server& server,
+                                                   const std::stop_token& stop_token) {
+  const StatusRequest request{.is_stalled = is_stalled(),
+                              .has_lost_probes = probes_.has_lost_probes(server.address)};
+  Result<ReplicaStatus> status = server.client.fetch_status(request, stop_token);
+  const bool is_probe = probes_.begin_probe(server.address, status, get_stall_duration(),
+                                            Clock::now().time_since_epoch());
+  if (!is_probe && (!status || status->is_claim_deferred == 0)) return status;
+  status = server.client.exchange_frames(encode_status_request(request, true), stop_token)
+               .and_then(decode_status);
+  if (is_probe) probes_.record_probe(server.address, status);
+  return status;
+}
+
 void ReplicaLocator::poll_server(Server& server, const std::stop_token& stop_token) {
   ControlClient& client = server.client;
-  const StatusRequest request{.is_stalled = is_stalled()};
-  Result<ReplicaStatus> status = client.fetch_status(request, stop_token);
-  if (status && status->is_claim_deferred != 0) {
-    status = client.exchange_frames(encode_status_request(request, true), stop_token)
-                 .and_then(decode_status);
-  }
+  Result<ReplicaStatus> status = fetch_status(server, stop_token);
   // One slow poll, as after a pause, does not count, and one fast poll outweighs the average.
   const milliseconds round_trip = duration_cast<milliseconds>(
       std::min<Clock::duration>(server.round_trip.get_average(), client.get_latest_wait_time()));

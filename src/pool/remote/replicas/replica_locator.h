@@ -13,6 +13,7 @@
 #include <list>
 
 #include "pool/remote/replicas/backup_sockets.h"
+#include "pool/remote/replicas/probe_tracker.h"
 #include "pool/remote/replicas/ring_directory.h"
 #include "pool/remote/request_limiter.h"
 #include "pool/remote/round_trip_average.h"
@@ -97,9 +98,12 @@ class ReplicaLocator {
 
   // Returns the time of its next call.
   Clock::time_point run_poller(Server& server, const std::stop_token& stop_token);
+  // Adds a padded request if the status or `probes_` asks for one.
+  Result<ReplicaStatus> fetch_status(Server& server, const std::stop_token& stop_token);
   void poll_server(Server& server, const std::stop_token& stop_token);
   void open_backup_socket(const Server& server, const std::stop_token& stop_token);
-  bool is_stalled() const;
+  Clock::duration get_stall_duration() const;
+  bool is_stalled() const { return get_stall_duration() > get_stall_timeout(); }
   // These require `mutex_`.
   void add_server(const std::string& address, bool is_listed);
   Result<void> check_identity(const MemberIdentity& identity) const;
@@ -125,6 +129,7 @@ class ReplicaLocator {
   std::atomic<bool> is_primary_busy_ = false;
   std::atomic<size_t> request_limit_ = kMaxRequestCount;
   BackupSocketPool backup_sockets_;
+  ProbeTracker probes_;
 
   std::mutex mutex_;
   std::condition_variable_any status_received_;
