@@ -12,4 +12,7 @@ A download that broke off fell back to the local entry, although the listener ha
 | Repeat a lookup after `Retry-After` | Adds load to an overloaded listener, and a second to each lookup. Does not help with 401 |
 | A miss, which keeps the local entry | Chosen |
 
-A client cannot tell an outage from a timeout or a failed TLS handshake, so these still allow the local entry. The test is `GoCacheTest.RefusedLookupIsAMissDespiteALocalCopy`.
+The test is `GoCacheTest.RefusedLookupIsAMissDespiteALocalCopy`.
+
+We first wrote that a client cannot tell an outage from a failed TLS handshake. It can: an expired certificate would have allowed every local entry for as long as nobody renewed it. A TLS error, or a response that is not HTTP, is now a miss, which
+`GoCacheTest.FailedTlsHandshakeIsAMissDespiteALocalCopy` shows. Each lookup then repeats the handshake. A timeout still allows the local entry.

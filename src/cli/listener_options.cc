@@ -13,7 +13,7 @@ void add_http_options(CLI::App& command, http::Options& options, http::Options& 
   command
       .add_option("--http-token-file", options.token_file,
                   "File with the secret that HTTP clients must send, as Bearer token or as "
-                  "password. Required for any address but loopback")
+                  "password. Required for any address but loopback, unless the pool has tokens")
       ->type_name("FILE")
       ->needs(listen);
   command

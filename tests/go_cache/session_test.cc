@@ -209,6 +209,16 @@ TEST_F(GoCacheTest, RefusedLookupIsAMissDespiteALocalCopy) {
   }
 }
 
+// The listener of the fixture has no TLS.
+TEST_F(GoCacheTest, FailedTlsHandshakeIsAMissDespiteALocalCopy) {
+  run_session("writer", format_put());
+  const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path() / "writer"));
+  url_.insert(url_.find(':'), "s");
+  go_cache::RemoteStore remote_store(get_cache_url(), options_, *local_store);
+  for (int count = 0; count < 2; ++count) EXPECT_FALSE(remote_store.download_entry({0}));
+  EXPECT_TRUE(local_store->find_entry({0}));
+}
+
 // The server answers the PUT with `status`, and then the GET with two interim responses and a hit.
 TEST_F(GoCacheTest, FailedPutAndInterimResponsesDoNotPreventAHit) {
   run_session("writer", format_put());

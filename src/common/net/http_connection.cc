@@ -95,7 +95,8 @@ Result<void> ClientConnection::send_request(std::string_view method, std::string
   const std::string target = fmt::format("{}{}{}/{}", url_.uses_tls ? kTlsScheme : kScheme,
                                          url_.authority, url_.path, path);
   if (!result) {
-    return make_error(ENOTCONN, "{} {}: {}", method, target, describe_error(result.error()));
+    return make_error(result.error().code == EPROTO ? EPROTO : ENOTCONN, "{} {}: {}", method,
+                      target, describe_error(result.error()));
   }
   return make_error(convert_status(response.status, response.has_retry_after),
                     "{} {}: status {}: {}", method, target, response.status,

@@ -43,7 +43,8 @@ class ClientConnection {
   // Sends the concatenated `body_parts` to `path` below the URL, and passes the body of a 2xx
   // response to `on_body`. Fails with ENOENT for 404, EACCES for 401 and 403, ENOSPC for 413 and
   // 507, EINVAL for another 4xx that a retry would get again, EBUSY for 429 and for any other
-  // status with Retry-After, EIO for one without, and ENOTCONN if no complete response arrives.
+  // status with Retry-After, EIO for one without, EPROTO if TLS fails or the response is not HTTP,
+  // and ENOTCONN if no complete response arrives.
   Result<void> send_request(std::string_view method, std::string_view path,
                             std::initializer_list<Bytes> body_parts = {},
                             const BodyHandler& on_body = {});
