@@ -11,6 +11,7 @@ The reply has a node that the daemon does not know, so the kernel looks the new 
 
 **Rejected.** ESTALE makes the kernel repeat the call only once, and half of the attempts lose the race.
 
-**What remains.** A caller that the daemon may not trace still gets ENOENT. With `--allow-other`, the kernel itself can refuse an inode whose link count a GETATTR has just set to 0. Neither was run.
+**What remains.** Independent testing still got ENOENT in 13 of 380 calls beside local readers (177 of 444 before), in 346 of 495 with `--allow-other`, and in 311 of 713 through a symbolic link.
+In the first two cases, the kernel probably refuses by itself, after a GETATTR has given it the link count 0. A caller that the daemon may not trace is not covered either. `use/link_beside_local_readers_gives_enoent` is an expected failure.
 
 **Test.** `tests/regressions/use/link_of_republished_entry_gives_enoent.py`: 0 errors in 552 calls.

@@ -18,8 +18,11 @@ since the kernel consults security modules only for a name that exists. The remo
 
 A first version kept all rights of a token in one slot. A token that was displaced between its two proofs came back with only the second, and gave a false EACCES. Each right now has its own slot, and a missing one makes the caller repeat the proof.
 
+Independent testing broke the next version twice. The kernel checked the real directory's mode, so the owner of a tree with the mode 555 could not set its budget. On an id-mapped mount, the name had an unmapped owner, which gave EOVERFLOW.
+The two names are now in a directory of the same kind, which everyone may change, and which has the real directory's owner.
+
 `pin`, `unpin` and the reclamation of space remove no file, and still need only the writable mount.
 
-**Cost.** Five more requests for each command, none of which accesses the pool. A `prune` or `cache create` of version 1.3 fails with EKEYREJECTED on a newer mount.
+**Cost.** Seven more requests for each command. A `prune` or `cache create` of version 1.3 fails with EKEYREJECTED on a newer mount.
 
-**Test.** `tests/regressions/mount/prune_bypasses_landlock.py`. SELinux and AppArmor were not run. They see the name of the proof, and not that of each removed file.
+**Test.** `tests/regressions/mount/prune_bypasses_landlock.py`, `cache_create_refuses_owner_without_write_permission.py` and `prune_on_id_mapped_mount_gives_eoverflow.py`. SELinux and AppArmor were not run. They see the name of the proof, and not that of each removed file.

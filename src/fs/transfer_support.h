@@ -21,11 +21,14 @@ struct NamedInode {
 class TransferSupport {
  public:
   static Volume& get_volume(FileSystem& file_system) { return *file_system.volume_; }
-  // Fails with ECANCELED unless `name` refers to `inode`, which may be in use, and that has
-  // `content_version`.
+  // Fails with ECANCELED unless `name` refers to `inode`, which may be in use. With
+  // `requires_base_state`, is_unchanged_base_file() must hold too.
   static Result<void> unlink_inode(FileSystem& file_system, const Caller& caller,
                                    InodeNumber parent, std::string_view name, InodeNumber inode,
-                                   std::optional<uint64_t> content_version = {});
+                                   bool requires_base_state = false);
+  // See fs/inode/base_file.h.
+  static Result<bool> is_unchanged_base_file(FileSystem& file_system, const Caller& caller,
+                                             InodeNumber file);
   // For a directory whose listing fails because of a damaged name. Returns each intact entry that
   // exists throughout the call, and is no snapshot. Only for the superuser.
   static Result<std::vector<DirectoryEntry>> list_intact_entries(FileSystem& file_system,

@@ -144,6 +144,14 @@ Result<TokenMerge> TokenTable::format_merge(const TokenTable& other) const {
     if (!token.is_revoked)
       (line ? merge.added_names : merge.conflicting_names).push_back(token.name);
   }
+  // A secret whose name was reused takes a name of its own, since a line revokes only a name.
+  for (const TokenHash& hash : other.revoked_hashes_) {
+    if (table.revoked_hashes_.contains(hash)) continue;
+    const std::string name =
+        fmt::format("revoked-{:02x}", fmt::join(std::span(hash).first(16), ""));
+    TRY(append_line(TRY(table.format_creation({.name = name, .hash = hash, .trees = {"/"}}))));
+    TRY(append_line(format_revocation_line(name)));
+  }
   return merge;
 }
 

@@ -24,9 +24,10 @@ Result<std::string> find_creator_name(int directory_fd, unsigned request, uint32
 }
 
 Result<void> prove_removal_rights(int directory_fd, uint64_t token) {
-  for (const bool is_directory : {false, true}) {
-    const std::string name = RemovalName{token, is_directory}.format_text();
-    if (unlinkat(directory_fd, name.c_str(), is_directory ? AT_REMOVEDIR : 0) != 0 &&
+  for (const RemovalName::Kind kind : {RemovalName::kFile, RemovalName::kDirectory}) {
+    const std::string path =
+        RemovalName{token}.format_text() + '/' + RemovalName{token, kind}.format_text();
+    if (unlinkat(directory_fd, path.c_str(), kind == RemovalName::kFile ? 0 : AT_REMOVEDIR) != 0 &&
         errno != RemovalName::kAcceptedErrno) {
       return make_error(errno);
     }

@@ -12,24 +12,27 @@
 namespace poolfs::fuse {
 
 struct RemovalName {
+  // The caller removes a kFile and a kDirectory in a kParent, which everyone may change. So only
+  // its sandbox decides, and not the mode of the real directory, which the pool checks later.
+  enum Kind : char { kParent = 'p', kFile = 'f', kDirectory = 'd' };
+
   static constexpr std::string_view kPrefix = ".poolfs-removal-";
-  // The removal fails with this, so that no watcher of the directory gets an event.
+  // The removal fails with this, so that the kernel changes nothing.
   static constexpr int kAcceptedErrno = EISCONN;
 
   static std::optional<RemovalName> parse(std::string_view name) {
     if (name.size() != kMaxNameLength + 1 || !name.starts_with(kPrefix)) return std::nullopt;
-    RemovalName result{.is_directory = name[kPrefix.size()] == 'd'};
+    RemovalName result{.kind = Kind{name[kPrefix.size()]}};
     std::from_chars(&name[kPrefix.size() + 1], name.end(), result.token);
     return result;
   }
 
   std::string format_text() const {
-    return fmt::format("{}{}{:0{}}", kPrefix, is_directory ? 'd' : 'f', token,
-                       kMaxNameLength - kPrefix.size());
+    return fmt::format("{}{}{:0{}}", kPrefix, char{kind}, token, kMaxNameLength - kPrefix.size());
   }
 
   uint64_t token = 0;
-  bool is_directory = false;
+  Kind kind = kParent;
 };
 
 }  // namespace poolfs::fuse

@@ -1,6 +1,7 @@
 #include "fs/inode/inode.h"
 
 #include "fs/inode/attached_image.h"
+#include "fs/inode/base_file.h"
 #include "fs/inode/directory_copies.h"
 #include "fs/inode/file_usage.h"
 #include "fs/inode/last_use.h"
@@ -127,6 +128,18 @@ Result<Inode> load_inode_in_partition(Context& context, InodeNumber number,
   if (!context.txn.is_in_write_set(slot))
     context.volume.get_distributed_directories().add_directory(number);
   return inode;
+}
+
+Result<bool> is_unchanged_base_file(Context& context, const Inode& file) {
+  if (!is_base_inode(file.record.number)) return false;
+  const Inode base = TRY(load_base_inode(context, file.record.number));
+  const auto get_fields = [](const InodeRecord& record) {
+    return std::tuple(record.mode, record.uid, record.gid, record.size,
+                      record.has_flag(kHasExtendedAttributes));
+  };
+  return get_fields(file.record) == get_fields(base.record) &&
+         std::ranges::equal(std::as_bytes(file.root), std::as_bytes(base.root)) &&
+         TRY(load_times(context, file))[kModifyTimeWord] == base.initial_times[kModifyTimeWord];
 }
 
 Result<Inode> load_unrecovered_inode(Context& context, InodeNumber number,

@@ -3,6 +3,7 @@
 #include "fs/directory/names.h"
 #include "fs/directory/placement.h"
 #include "fs/eviction/eviction_mark.h"
+#include "fs/inode/base_file.h"
 #include "fs/inode/last_use.h"
 #include "fs/inode/permissions.h"
 #include "fs/lock/mount_marks.h"
@@ -123,15 +124,21 @@ Result<void> FileSystem::unlink(const Caller& caller, InodeNumber parent, std::s
 
 Result<void> TransferSupport::unlink_inode(FileSystem& file_system, const Caller& caller,
                                            InodeNumber parent, std::string_view name,
-                                           InodeNumber inode,
-                                           std::optional<uint64_t> content_version) {
+                                           InodeNumber inode, bool requires_base_state) {
   return remove_child(
       *file_system.volume_, caller, parent, name, /*scope=*/nullptr,
-      [&](Context&, const Inode& found) -> Result<bool> {
-        if (found.content_version != content_version.value_or(found.content_version))
+      [&](Context& context, const Inode& found) -> Result<bool> {
+        if (requires_base_state && !TRY(poolfs::is_unchanged_base_file(context, found)))
           return make_error(ErrorKind::kPreconditionFailed);
         return check_same_inode(found, inode);
       });
+}
+
+Result<bool> TransferSupport::is_unchanged_base_file(FileSystem& file_system, const Caller& caller,
+                                                     InodeNumber file) {
+  return file_system.volume_->run(caller, Access::kRead, [&](Context& context) -> Result<bool> {
+    return poolfs::is_unchanged_base_file(context, TRY(load_inode(context, file)));
+  });
 }
 
 Result<void> FileSystem::unlink_entry(const Caller& caller, InodeNumber start,

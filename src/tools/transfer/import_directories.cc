@@ -160,9 +160,10 @@ Result<void> ImportDirectories::remove_base_directory(std::string_view path) {
     return make_error(EISDIR, "this pool has a directory of that name, with changed files");
   for (; !tree.names.empty(); tree.names.pop_back()) {
     const auto& [directory, entry] = tree.names.back();
-    TRY(S_ISDIR(entry.type) ? file_system_.remove_directory({}, directory, entry.name)
-                            : TransferSupport::unlink_inode(file_system_, {}, directory, entry.name,
-                                                            entry.inode, /*content_version=*/0));
+    TRY(S_ISDIR(entry.type)
+            ? file_system_.remove_directory({}, directory, entry.name)
+            : TransferSupport::unlink_inode(file_system_, {}, directory, entry.name, entry.inode,
+                                            /*requires_base_state=*/true));
   }
   return {};
 }

@@ -23,7 +23,7 @@ Result<bool> has_own_child(FileSystem& file_system, InodeNumber directory,
       return true;
     if (S_ISDIR(entry.type)) {
       pending.push_back(entry.inode);
-    } else if (attributes.content_version != 0) {
+    } else if (!TRY(TransferSupport::is_unchanged_base_file(file_system, {}, entry.inode))) {
       return true;
     }
   }

@@ -22,16 +22,39 @@ bool needs_removal_rights(unsigned request) {
          request != kReclaimOrphansIoctl;
 }
 
+// Returns nothing unless `request` creates a cache tree.
+std::optional<CacheTreeOptions> take_tree_options(unsigned request, std::string_view label,
+                                                  Request& fuse_request) {
+  if (request == kCreateBudgetTreeIoctl) {
+    const auto max_size = fuse_request.take_value<uint64_t>();
+    const auto is_independent = fuse_request.take_value<uint64_t>();
+    return CacheTreeOptions{is_independent != 0, max_size, std::string(label)};
+  }
+  if (request != kCreateCacheTreeIoctl && request != kCreateIndependentCacheTreeIoctl)
+    return std::nullopt;
+  return CacheTreeOptions{.is_independent = request == kCreateIndependentCacheTreeIoctl,
+                          .label = std::string(label)};
+}
+
+// True if `options` make further files below `directory` cache entries, or evictable.
+Result<bool> exposes_files(FileSystem& file_system, const Caller& caller, InodeNumber directory,
+                           const CacheTreeOptions& options) {
+  const Attributes attributes = TRY(file_system.get_attributes(caller, directory));
+  if (attributes.cache_tree == 0 || (options.is_independent && !attributes.is_independent))
+    return true;
+  const auto has_budget = [&](const CacheTreeStatus& tree) {
+    return tree.index == attributes.cache_tree && tree.max_size != 0;
+  };
+  return options.max_size.value_or(0) != 0 &&
+         std::ranges::none_of(TRY(file_system.get_cache_trees(caller)), has_budget);
+}
+
 // Takes the fields that follow `arguments` from `fuse_request`.
 Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNumber directory,
                          unsigned request, const ControlArguments& arguments,
                          Request& fuse_request) {
-  if (request == kCreateBudgetTreeIoctl) {
-    const auto max_size = fuse_request.take_value<uint64_t>();
-    const auto is_independent = fuse_request.take_value<uint64_t>();
-    return file_system.create_cache_tree(
-        caller, directory, {is_independent != 0, max_size, std::string(get_name(arguments))});
-  }
+  if (const auto options = take_tree_options(request, get_name(arguments), fuse_request))
+    return file_system.create_cache_tree(caller, directory, *options);
   if (request == kConditionalUnlinkIoctl) {
     return file_system.unlink(caller, directory, get_name(arguments), arguments.condition);
   }
@@ -40,12 +63,6 @@ Result<void> change_pool(FileSystem& file_system, const Caller& caller, InodeNum
     const bool ignores_use = fuse_request.take_value<uint64_t>() != 0;
     return file_system.unlink_cache_entry(caller, directory, get_name(arguments),
                                           arguments.condition, scope, ignores_use);
-  }
-  if (request == kCreateCacheTreeIoctl || request == kCreateIndependentCacheTreeIoctl) {
-    return file_system.create_cache_tree(
-        caller, directory,
-        {.is_independent = request == kCreateIndependentCacheTreeIoctl,
-         .label = std::string(get_name(arguments))});
   }
   if (request == kPinIoctl) return file_system.pin_directory(caller, directory);
   TRY(file_system.check_access(caller, directory, W_OK | X_OK));
@@ -69,20 +86,31 @@ std::optional<Reply> PoolHandler::answer_removal_name(const RequestContext& cont
                                                       std::string_view name) {
   const std::optional<RemovalName> removal = RemovalName::parse(name);
   if (!removal) return std::nullopt;
-  const uint32_t opcode = context.request.header.opcode;
-  if (opcode == FUSE_LOOKUP) {
-    // The NodeTable lacks the node, so any request on it fails. Its owner passes the sticky check.
-    return context.request.write_reply(
-        encode_entry(nodes_.generate_alias_id(),
-                     {.mode = removal->is_directory ? uint32_t{S_IFDIR} : uint32_t{S_IFREG},
-                      .link_count = 1,
-                      .uid = context.caller.uid,
-                      .gid = context.caller.gid}));
+  const fuse_in_header& header = context.request.header;
+  const bool is_parent = removal->kind == RemovalName::kParent;
+  const InodeNumber directory =
+      is_parent ? context.node.inode : write_tokens_.find_parent(header.nodeid);
+  if (header.opcode != FUSE_LOOKUP) {
+    write_tokens_.add_grant(
+        {removal->token, directory, context.caller.uid,
+         header.opcode == FUSE_RMDIR ? WriteTokens::kRemoveDirectory : WriteTokens::kRemoveFile});
+    return make_error(RemovalName::kAcceptedErrno);
   }
-  write_tokens_.add_grant(
-      {removal->token, context.node.inode, context.caller.uid,
-       opcode == FUSE_RMDIR ? WriteTokens::kRemoveDirectory : WriteTokens::kRemoveFile});
-  return make_error(RemovalName::kAcceptedErrno);
+  // The kernel refuses an owner that an id-mapped mount lacks.
+  const Attributes owner =
+      directory == InodeNumber{}
+          ? Attributes{}
+          : TRY(file_system_.get_attributes({.stop_token = context.caller.stop_token}, directory));
+  // The NodeTable lacks the node, so any other request on it fails. The kernel keeps sealed
+  // attributes.
+  const uint64_t node_id = nodes_.generate_alias_id();
+  if (is_parent) write_tokens_.add_parent(node_id, directory);
+  const uint32_t type = removal->kind == RemovalName::kFile ? S_IFREG : S_IFDIR;
+  return context.request.write_reply(encode_entry(node_id, {.mode = type | ACCESSPERMS,
+                                                            .link_count = 1,
+                                                            .uid = owner.uid,
+                                                            .gid = owner.gid,
+                                                            .is_sealed = true}));
 }
 
 // A Landlock rule applies to everything below its directory.
@@ -102,10 +130,10 @@ Result<void> PoolHandler::check_submounts(const RequestContext& context, unsigne
                                           std::string_view name) {
   // This removes only cache entries, which any host may evict.
   if (!needs_removal_rights(request) || request == kUnlinkEntryIoctl) return {};
-  if (request == kCreateCacheTreeIoctl &&
-      TRY(file_system_.get_attributes(context.caller, context.node.inode)).cache_tree != 0) {
+  Request remainder = context.request;
+  const std::optional<CacheTreeOptions> options = take_tree_options(request, name, remainder);
+  if (options && !TRY(exposes_files(file_system_, context.caller, context.node.inode, *options)))
     return {};
-  }
   const bool has_mount = TRY(submount_monitor_.has_mount_below(
       context.node.inode, request == kConditionalUnlinkIoctl ? name : std::string_view()));
   return has_mount ? make_error(EBUSY) : Result<void>();

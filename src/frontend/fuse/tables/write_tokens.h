@@ -33,6 +33,19 @@ class WriteTokens {
     return get_slot(grant) == grant;
   }
 
+  // The node `node_id` stands for a RemovalName::kParent in `directory`.
+  void add_parent(uint64_t node_id, InodeNumber directory) {
+    const std::scoped_lock lock(mutex_);
+    parents_[node_id % parents_.size()] = {node_id, directory};
+  }
+
+  // Returns no inode for a displaced node.
+  InodeNumber find_parent(uint64_t node_id) {
+    const std::scoped_lock lock(mutex_);
+    const auto& [known_id, directory] = parents_[node_id % parents_.size()];
+    return known_id == node_id ? directory : InodeNumber{};
+  }
+
  private:
   // The rights of one token and directory never displace each other.
   Grant& get_slot(const Grant& grant) {
@@ -44,6 +57,7 @@ class WriteTokens {
 
   std::mutex mutex_;
   std::array<Grant, 1024> grants_{};
+  std::array<std::pair<uint64_t, InodeNumber>, 251> parents_{};
 };
 
 }  // namespace poolfs::fuse
