@@ -1,4 +1,6 @@
 // Damage of a primary in the records and data blocks, whose reads only hosts verify.
+#include <fcntl.h>
+
 #include "admin/admin.h"
 #include "pair_fixture.h"
 #include "poolfs/admin.h"
@@ -69,6 +71,25 @@ TEST_F(DamagedPrimaryTest, HostReadsAgainOnceTheBackupHasReturned) {
   start_machine(get_partner(primary));
   wait_for_redundancy(url_);
   EXPECT_EQ(REQUIRE(host.read_file(kName)), content_);
+}
+
+TEST_F(DamagedPrimaryTest, LockOfAClosedFileEndsOnceItsRecordIsRepaired) {
+  Machine& primary = find_primary();
+  const FileLock lock{
+      .type = LockType::kExclusive, .first_byte = 0x1234567890ab, .last_byte = 0x2345678901bc};
+  const TestHost holder = join_pool(url_);
+  const TestHost waiter = join_pool(url_);
+  File other_file = REQUIRE(waiter.open(kName, O_RDWR));
+  {
+    File file = REQUIRE(holder.open(kName, O_RDWR));
+    REQUIRE(file.set_lock({}, lock, false));
+    // This replaces the record that the holder has cached.
+    REQUIRE(other_file.set_lock({}, {.type = LockType::kExclusive, .last_byte = 0}, false));
+    get_partner(primary).server.stop_process(SIGTERM);
+    damage_text(primary, {reinterpret_cast<const char*>(&lock.first_byte), 2 * sizeof(uint64_t)});
+  }
+  start_machine(get_partner(primary));
+  EXPECT_TRUE(wait_until([&] { return other_file.set_lock({}, lock, false).has_value(); }));
 }
 
 // No scrub precedes these repairs, as if the primary had changed since.

@@ -243,10 +243,14 @@ Result<void> release_handle_locks(OpenFile& file) {
         return store_locks(context, set, locks);
       });
   if (result) return {};
+  const ReleaseStep step = [=](Context& context) {
+    return remove_first_locks(context, inode, is_of_handle);
+  };
   result = complete_release(
       file.volume, {}, result.error(),
-      fmt::format("release the locks of handle {}", file.handle_number.load()),
-      [=](Context& context) { return remove_first_locks(context, inode, is_of_handle); });
+      fmt::format("release the locks of handle {}", file.handle_number.load()), step);
+  // No later lock has this handle's number, and this host stays live, so nothing else ends these.
+  if (is_corruption(result)) file.volume.defer_until_repaired(step);
   if (!result && result.error().is_outage) return {};
   return result;
 }

@@ -32,6 +32,25 @@ void Volume::defer_transaction(const std::string& description,
       });
 }
 
+void Volume::defer_until_repaired(std::function<Result<bool>(Context&)> body) {
+  const std::scoped_lock lock(mutex_);
+  damaged_transactions_.push_back(std::move(body));
+}
+
+// These are in no queue, since damage that is never repaired would block it.
+void Volume::repeat_damaged_transactions(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  auto bodies = std::exchange(damaged_transactions_, {});
+  lock.unlock();
+  for (auto& body : bodies) {
+    Result<bool> is_incomplete = true;
+    while (is_incomplete.value_or(false))
+      is_incomplete = run({.stop_token = stop_token}, Access::kCoordinate, body);
+    if (is_corruption(is_incomplete) || (!is_incomplete && is_temporary(is_incomplete.error())))
+      defer_until_repaired(std::move(body));
+  }
+}
+
 Result<void> Volume::run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token) {
   const Result<void> result =
       tasks.run_tasks([&] { return is_stopped_or_aborted(stop_token); }, stop_token);
@@ -45,6 +64,7 @@ Result<void> Volume::finish_deferred_work(const std::stop_token& stop_token) {
       std::ignore = services_.complete_deferred_block_transfer(*writer);
   }
   TRY(run_deferred_tasks(deferred_transactions_, stop_token));
+  repeat_damaged_transactions(stop_token);
   return run_deferred_tasks(deferred_cleanups_, stop_token);
 }
 

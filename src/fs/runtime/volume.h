@@ -139,6 +139,9 @@ class Volume {
   // If `body` returns true, it runs again in a further transaction.
   void defer_transaction(const std::string& description,
                          std::function<Result<bool>(Context&)> body);
+  // Like defer_transaction(), for a `body` that has failed with a corruption error. The maintenance
+  // repeats it until the damage is repaired, so it must commute with every later call.
+  void defer_until_repaired(std::function<Result<bool>(Context&)> body);
   // Has the maintenance repeat `task` until it succeeds. It may fail only with a temporary error.
   void defer_cleanup(std::function<Result<void>(const std::stop_token&)> task) {
     deferred_cleanups_.add_task(std::move(task));
@@ -186,6 +189,7 @@ class Volume {
                              Body body, AttemptOutputs& outputs);
   Result<void> run_retry_action(const Caller& caller, const RetryAction& action, Access& access);
   void renew_directory_times(const Caller& caller, const ShardTimes& shard_times);
+  void repeat_damaged_transactions(const std::stop_token& stop_token);
   static Result<void> run_deferred_tasks(DeferredCalls& tasks, const std::stop_token& stop_token);
 
   const FileSystemOptions options_;
@@ -213,8 +217,9 @@ class Volume {
   DeferredCalls deferred_transactions_{get_environment()};
   DeferredCalls deferred_cleanups_{get_environment()};
 
-  std::mutex mutex_;  // Guards `deferred_descriptions_`.
+  std::mutex mutex_;  // Guards the next two.
   std::set<std::string> deferred_descriptions_;
+  std::vector<std::function<Result<bool>(Context&)>> damaged_transactions_;
 };
 
 inline const ImageReader& Context::get_image() const { return volume.get_image(); }
