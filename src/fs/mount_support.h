@@ -45,6 +45,9 @@ class MountSupport {
   // Returns a value that changes whenever any directory is renamed.
   static Result<uint64_t> get_directory_rename_version(FileSystem& file_system,
                                                        const Caller& caller);
+  static uint32_t get_partition_count(const FileSystem& file_system);
+  // Of the record of `inode`. Needs no pool access.
+  static uint32_t get_home_partition(const FileSystem& file_system, InodeNumber inode);
   // Returns once every partition has answered.
   static Result<void> probe_partitions(FileSystem& file_system, const Caller& caller);
   // True if the pool is partitioned, and every path to `directory` needs one fixed partition.

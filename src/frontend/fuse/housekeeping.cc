@@ -44,6 +44,44 @@ class FileUpdateRunner {
   std::unordered_map<const FileNode*, std::future<void>> updates_;
 };
 
+using FileSet = std::unordered_set<std::shared_ptr<FileNode>>;
+
+// With many open files, the updates of each partition take at most a tenth of the time.
+CachedSize::Clock::duration compute_pause(CachedSize::Clock::duration work_duration) {
+  return std::min<CachedSize::Clock::duration>(9 * work_duration, std::chrono::seconds(10));
+}
+
+// Periodic work that may wait for a partition. It has its own thread for each run, so that a
+// stalled partition delays no other work.
+class UpdateTask {
+ public:
+  bool is_idle() const {
+    return !run_.valid() || run_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+  }
+
+  // Requires is_idle(). If no thread can start, the caller runs `work`.
+  void start_run(const std::function<void()>& work, const std::stop_token& stop_token) {
+    try {
+      run_ = std::async(std::launch::async, [stop_token, own_work = work]() mutable {
+        const auto start_time = CachedSize::Clock::now();
+        std::exchange(own_work, {})();
+        sleep_unless_stopped(compute_pause(CachedSize::Clock::now() - start_time), stop_token);
+      });
+    } catch (const std::system_error&) {
+      work();
+    }
+  }
+
+ private:
+  std::future<void> run_;
+};
+
+struct PartitionUpdates {
+  FileSet due_files;
+  FileUpdateRunner runner;
+  UpdateTask task;  // Uses `runner`.
+};
+
 }  // namespace
 
 void PoolHandler::run_housekeeping(const std::stop_token& stop_token) {
@@ -103,25 +141,40 @@ void PoolHandler::run_mapping_updates(const std::stop_token& stop_token) {
 // For the programs that use the kernel's cached state without sending a request.
 void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "fuse-update");
-  FileUpdateRunner runner;
+  const uint32_t partition_count = MountSupport::get_partition_count(file_system_);
+  std::vector<PartitionUpdates> partitions(partition_count);
+  UpdateTask repair_task;
+  const auto run_work = [&](UpdateTask& task, const std::function<void()>& work) {
+    partition_count == 1 ? work() : task.start_run(work, stop_token);
+  };
   auto interval = CachedSize::Clock::duration(kTickInterval);
   while (sleep_unless_stopped(interval, stop_token)) {
     const auto start_time = CachedSize::Clock::now();
-    std::unordered_set<std::shared_ptr<FileNode>> files;
     for (const auto& handle : handles_.select_handles([](Handle& handle) {
            return handle.node && ++handle.age_in_ticks % kTicksPerUpdate == 0;
          })) {
-      files.insert(handle->node);
+      const uint32_t index = MountSupport::get_home_partition(file_system_, handle->node->inode);
+      partitions[index].due_files.insert(handle->node);
     }
-    runner.remove_finished_updates();
-    for (const auto& file : files) {
-      // A request that depends on the same state reports the error.
-      runner.run_update(*file, [&, file] { std::ignore = update_open_file(*file, stop_token); });
+    for (PartitionUpdates& updates : partitions) {
+      if (!updates.task.is_idle()) continue;
+      updates.runner.remove_finished_updates();
+      if (updates.due_files.empty()) continue;
+      const auto update_files = [this, &updates, &stop_token,
+                                 files = std::exchange(updates.due_files, {})] {
+        for (const auto& file : files) {
+          // A request that depends on the same state reports the error.
+          updates.runner.run_update(*file, [this, &stop_token, file] {
+            std::ignore = update_open_file(*file, stop_token);
+          });
+        }
+      };
+      run_work(updates.task, update_files);
     }
-    std::ignore = paths_.repair_some_nodes(stop_token);
-    // With many open files, this takes at most a tenth of the time.
-    interval = std::clamp<CachedSize::Clock::duration>(9 * (CachedSize::Clock::now() - start_time),
-                                                       kTickInterval, std::chrono::seconds(10));
+    if (repair_task.is_idle())
+      run_work(repair_task, [&] { std::ignore = paths_.repair_some_nodes(stop_token); });
+    interval = std::max<CachedSize::Clock::duration>(
+        compute_pause(CachedSize::Clock::now() - start_time), kTickInterval);
   }
 }
 

@@ -138,6 +138,14 @@ Result<DirectoryState> MountSupport::get_directory_state(FileSystem& file_system
       });
 }
 
+uint32_t MountSupport::get_partition_count(const FileSystem& file_system) {
+  return file_system.volume_->get_layout().get_partition_count();
+}
+
+uint32_t MountSupport::get_home_partition(const FileSystem& file_system, InodeNumber inode) {
+  return to_integer(file_system.volume_->get_layout().get_home_partition(inode));
+}
+
 Result<void> MountSupport::update_content_states(FileSystem& file_system, const Caller& caller,
                                                  std::span<ContentState> states) {
   constexpr size_t kMaxBatchSize = 2048;
