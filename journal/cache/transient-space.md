@@ -30,6 +30,26 @@ So hosts evict down to 90% used or to 87% live, whichever is more. The errors of
 An operation that finds the pool full frees the orphans of other hosts before it evicts, if those hosts have published 1/32 of the exhausted heap.
 It cannot take their reservations. So a host whose workers hold over 1/32 of a heap stops enlarging their batches.
 
+## The first version filled the pool
+
+On a quiet machine, `saturated` with two copies fell from 23,600–24,800 to 19,900–21,100 operations a second. Three partitions without copies lost 5%, and a mapped pool nothing.
+My first guess was the uniform samples of the [cutoff](eviction-cutoff.md). A trace showed the reservations instead. In that pool of 2 GiB they took 15%, so version 1.3 had got its free space by evicting down to 80% live data.
+Without that, the pool stayed 99% full, and writes had to evict.
+
+Each row is one run of 5 s with 8 hosts, at a load average of 150 to 195 on 32 cores, so the rates could not be compared. The refills include those of the prefill.
+
+| Variant | Used | Transient | Eviction steps of operations | Refills |
+|---|--:|--:|--:|--:|
+| The rules of version 1.3 | 94.9% | 16.2% | 0 | 8,540 |
+| Transient space subtracted, and at most 1/32 in large batches for each host | 97.8% | 9.1% | 26 | |
+| The same without the cutoff | 97.7% | 8.1% | 11 | |
+| 1/256 for each host | 95.7% | 4.2% | 0 | |
+| Default batches in a partition with less than 1/20 free | 96.2% | 5.1% | 3 | 13,728 |
+| **The same with 1/12** | 96.2% | 4.8% | 0 | 13,369 |
+| The same, and 5% of transient space count as used | 95.7% | 5.8% | 2 | 12,067 |
+
+A smaller share for each host would also slow a single host on an empty pool. So a worker instead returns to the default batch size once its refill finds under 1/12 of the partition free.
+
 ## Limits
 
 - A removal counts for other hosts after up to 50 ms, which is also the age that the limit itself may have.
@@ -39,3 +59,4 @@ It cannot take their reservations. So a host whose workers hold over 1/32 of a h
 ## Cost
 
 A poll under pressure takes four batches instead of one, for one host of the pool. A removal or an upload's part adds an element to a hash table.
+Workers refill more often on a full partitioned pool of a few GiB: about 1.6 times in the table above.

@@ -32,6 +32,9 @@ constexpr uint64_t kNearlyFullDivisor = kProbeWordCount * kUnitsPerBitmapWord / 
 // With over 1 / kScannedFreeDivisor of a heap free, the probes have missed adjacent free units, so
 // even `skips_full_scan_` does not skip the scan.
 constexpr uint64_t kScannedFreeDivisor = 32;
+// With less than 1 / kFewUnitsDivisor of a heap free, batches keep their default size. Eviction
+// does not make room for reservations, so larger ones would take the rest.
+constexpr uint64_t kFewUnitsDivisor = 12;
 
 // Returns the lowest `count` set bits of `mask`.
 uint32_t select_low_bits(uint32_t mask, uint32_t count) {
@@ -192,6 +195,9 @@ Result<void> PartitionAllocator::take_from_probes(std::span<BitmapProbe> probes)
 // Otherwise the reservations of a small pool would hold more records than its headroom.
 void PartitionAllocator::record_usage(const PerHeap<Usage>& usage) {
   owner_.balance_.record_refill(partition_, usage);
+  for (const Heap heap : kHeaps)
+    has_few_units_[heap] =
+        usage[heap].capacity - usage[heap].used < usage[heap].capacity / kFewUnitsDivisor;
   const Usage& records = usage[Heap::kRecord];
   has_few_records_ =
       records.capacity - records.used < 3 * records.capacity / kRecordHeadroomDivisor;
@@ -296,9 +302,8 @@ Result<void> PartitionAllocator::adjust_reservation() {
     period_counts_[heap] += allocated_counts[heap];
     if (heap == Heap::kRecord && has_few_records_) continue;
     const uint32_t min_size = min_batch_sizes_[heap];
-    const uint32_t factor = is_nearly_full_[heap] || has_large_reservations(heap)
-                                ? 1
-                                : layout_.get_geometry().workers_per_host;
+    const uint32_t factor =
+        allows_large_batches(heap) ? layout_.get_geometry().workers_per_host : 1;
     const uint32_t old_size = is_new_period ? batch_sizes_[heap] * 15 / 16 : batch_sizes_[heap];
     batch_sizes_[heap] = std::clamp(std::max(4 * period_counts_[heap], old_size), min_size,
                                     std::min(factor * min_size, kMaxBatchSizes[heap]));

@@ -55,10 +55,11 @@ void PartitionAllocator::update_reserved_count(Heap heap, uint32_t count) {
       int64_t{count} - std::exchange(published_counts_[heap], count);
 }
 
-bool PartitionAllocator::has_large_reservations(Heap heap) const {
+bool PartitionAllocator::allows_large_batches(Heap heap) const {
+  if (is_nearly_full_[heap] || has_few_units_[heap]) return false;
   const int64_t count = txn_.get_connection().get_pool_context().reserved_unit_counts[heap];
-  return std::cmp_greater(count * kLargeReservationFraction,
-                          get_extent(heap).get_capacity() * layout_.get_partition_count());
+  return std::cmp_less_equal(count * kLargeReservationFraction,
+                             get_extent(heap).get_capacity() * layout_.get_partition_count());
 }
 
 // May run within an attempt, which can have freed units already.
@@ -212,7 +213,7 @@ Result<void> PartitionAllocator::require(Heap heap, uint32_t count, Priority pri
 }
 
 void PartitionAllocator::expect_units(Heap heap, uint64_t count) {
-  if (is_nearly_full_[heap] || has_large_reservations(heap)) return;
+  if (!allows_large_batches(heap)) return;
   expected_counts_[heap] = std::min(count, get_extent(heap).get_capacity() / kExpectedFraction);
 }
 

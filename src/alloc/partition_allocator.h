@@ -122,8 +122,8 @@ class PartitionAllocator {
   Result<void> return_reservation(const HeapSet& heaps) { return return_units({}, heaps); }
 
   void update_reserved_count(Heap heap, uint32_t count);
-  // True if this host's workers together reserve too much of `heap` for larger batches.
-  bool has_large_reservations(Heap heap) const;
+  // False if the reservations would take too much of the free space with more than the default.
+  bool allows_large_batches(Heap heap) const;
   Result<void> adopt_loaded_words();
   void set_slot(uint32_t slot, uint64_t value);
   Result<uint32_t> add_units(const Reservation& units);
@@ -184,6 +184,7 @@ class PartitionAllocator {
 
   PerHeap<std::optional<uint64_t>> cursors_;  // Where a refill starts, within the partition.
   HeapSet is_nearly_full_;                    // At the latest refill that loaded the usage.
+  HeapSet has_few_units_;                     // The same.
   bool has_few_records_ = false;              // The same.
   HeapSet is_exhausted_;
   Heap exhausted_heap_{};
