@@ -19,7 +19,7 @@ So [temporary files](../bugs/deleted-files-cause-eviction.md) and [an import](..
 
 A host counts the blocks that it has put into orphans, and the units in its workers' reservations. Its evictor and its reclaimer compare that with the host's *transient record*, every 50 and 100 ms.
 They write the record if it is wrong by over 1/64 of a heap, divided by the number of hosts. So an idle host, a pool without budgets and most large pools see no write.
-Racing uploads share one file, so each host counts only the blocks that it has added. A file that stays open without a name is no longer counted after a minute, or it would leave every eviction to the operations.
+Racing uploads share one file, so each host counts only the blocks that it has added. A removed file that stays open is no longer counted after a second, and an upload a minute after its last growth. The first version gave both a minute, which [was wrong](../bugs/open-orphans-hide-pressure.md).
 
 The host that polls the free space reads the records of the live hosts only if over 85% are used. It loads the usage again afterwards and takes the lower one, since a pause between the loads would otherwise turn freed space into live data.
 

@@ -349,6 +349,14 @@ Result<bool> Evictor::evict_for_operation(const std::stop_token& stop_token,
                         "the pool is full, and files without a name, such as uploads, "
                         "already take half of the space of their cache tree");
     }
+    // Transient space that this search could not free fills the pool, so no limit bounds the file.
+    if (volume_.get_tree_counters().get_pressure_block_limit() == kUnlimitedUsage.block_count &&
+        lacks_blocks && shortage.partitions == volume_.get_layout().get_partitions() &&
+        !consumer.is_large_orphan && consumer.block_count > kUncheckedBlockCount &&
+        usage.file_count > 1 && 2 * int64_t{consumer.block_count} > usage.block_count) {
+      return make_error(EFBIG,
+                        "the pool is full, and the file already takes half of its cache tree");
+    }
     if (TRY(evict_from_tree(step, *tree, std::nullopt))) return true;
     protected_size = 2 * (usage + TRY(load_orphan_usage(writer.worker, consumer.tree))).*count;
   }

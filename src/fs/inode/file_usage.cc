@@ -92,8 +92,8 @@ void count_orphan_change(Context& context, const Inode& inode, const StoredUsage
     if (old_usage.is_orphan) effects.linked_slot = slot;
     return;
   }
-  const uint32_t old_count = old_usage.is_orphan ? old_usage.block_count : 0;
-  if (old_usage.is_orphan && inode.record.block_count <= old_count) return;
+  const int64_t old_count = old_usage.is_orphan ? old_usage.block_count : 0;
+  if (old_usage.is_orphan && inode.record.block_count == old_count) return;
   if (!effects.orphan_growth || effects.orphan_growth->slot != slot)
     effects.orphan_growth = {slot, 0, inode.record.is_unnamed()};
   effects.orphan_growth->block_count += inode.record.block_count - old_count;

@@ -244,7 +244,12 @@ Result<ReclaimProgress> reclaim_into_reservation(Volume& volume, const std::stop
   volume.add_reclaimed_inodes(progress.finished_count);
   std::vector<SlotIndex> remaining_slots = progress.deferred_slots;
   std::ranges::copy(progress.unfinished_slots, std::back_inserter(remaining_slots));
-  volume.get_orphans().discount_orphans(slots, std::move(remaining_slots));
+  // Only the reclaimer's visits measure for how long an orphan stays open.
+  std::vector<SlotIndex> freed_slots(slots.begin(), slots.end());
+  std::ranges::sort(remaining_slots);
+  std::erase_if(freed_slots,
+                [&](SlotIndex slot) { return std::ranges::binary_search(remaining_slots, slot); });
+  volume.get_orphans().discount_orphans(freed_slots);
   return progress;
 }
 
@@ -257,7 +262,11 @@ Result<void> reclaim_own_orphans(Volume& volume, const std::stop_token& stop_tok
   if (volume.get_layout().is_partitioned() && grace_period.count() > 0)
     postpone_recently_scanned(volume, now, slots);
   const Result<void> result = reclaim_slots(volume, stop_token, slots, progress);
-  queue.discount_orphans(slots, progress.deferred_slots);
+  // A slot can be queued twice, and must be visited once.
+  std::ranges::sort(slots);
+  slots.erase(std::ranges::unique(slots).begin(), slots.end());
+  if (queue.discount_orphans(slots, progress.deferred_slots))
+    volume.get_tree_counters().mark_changed();
   for (const SlotIndex slot : progress.deferred_slots) queue.push(slot);
   TRY(result);
   return report_progress(volume, progress);

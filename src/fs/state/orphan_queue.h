@@ -23,33 +23,44 @@ class OrphanQueue {
   // calls push() for it.
   void add_orphan_blocks(const OrphanGrowth& growth, bool is_pushed) {
     const std::scoped_lock lock(mutex_);
+    if (growth.block_count < 0 && !counted_orphans_.contains(growth.slot)) return;
     const auto [position, is_new] = counted_orphans_.try_emplace(growth.slot);
     if (is_new && !is_pushed) newest_.push_back(growth.slot);
     CountedOrphan& orphan = position->second;
-    const int64_t upload_count = growth.is_upload ? growth.block_count : 0;
-    orphan = {orphan.block_count + growth.block_count, orphan.upload_block_count + upload_count};
-    counted_block_count_ += growth.block_count;
-    upload_block_count_ += upload_count;
+    const int64_t change = std::max(growth.block_count, -orphan.block_count);
+    if (is_new) orphan.is_upload = growth.is_upload;
+    if (orphan.is_upload && change > 0) orphan.visit_count = 0;
+    orphan.block_count += change;
+    counted_block_count_ += change;
+    if (orphan.is_upload) upload_block_count_ += change;
   }
 
   // Ends the counting of `slots`, whose files have been freed or have got a name. Those among
-  // `remaining_slots` count until they have not grown for about a minute.
-  void discount_orphans(std::span<const SlotIndex> slots,
+  // `remaining_slots` are still open. A removed one is live data after about a second, and an
+  // upload once it has not grown for about a minute. Returns true if one has become live data.
+  bool discount_orphans(std::span<const SlotIndex> slots,
                         std::vector<SlotIndex> remaining_slots = {}) {
-    constexpr uint32_t kMaxVisitCount = 128;  // The reclaimer visits each twice a second.
+    // The reclaimer visits each orphan twice a second.
+    constexpr uint32_t kMaxRemovedVisitCount = 2;
+    constexpr uint32_t kMaxUploadVisitCount = 128;
     std::ranges::sort(remaining_slots);
+    bool has_live_orphan = false;
     const std::scoped_lock lock(mutex_);
     for (const SlotIndex slot : slots) {
       const auto position = counted_orphans_.find(slot);
-      if (position == counted_orphans_.end() ||
-          (std::ranges::binary_search(remaining_slots, slot) &&
-           ++position->second.visit_count < kMaxVisitCount)) {
-        continue;
+      if (position == counted_orphans_.end()) continue;
+      CountedOrphan& orphan = position->second;
+      if (std::ranges::binary_search(remaining_slots, slot)) {
+        if (++orphan.visit_count <
+            (orphan.is_upload ? kMaxUploadVisitCount : kMaxRemovedVisitCount))
+          continue;
+        has_live_orphan = true;
       }
-      counted_block_count_ -= position->second.block_count;
-      upload_block_count_ -= position->second.upload_block_count;
+      counted_block_count_ -= orphan.block_count;
+      if (orphan.is_upload) upload_block_count_ -= orphan.block_count;
       counted_orphans_.erase(position);
     }
+    return has_live_orphan;
   }
 
   TreeUsage get_counted_usage() {
@@ -112,8 +123,8 @@ class OrphanQueue {
 
   struct CountedOrphan {
     int64_t block_count = 0;
-    int64_t upload_block_count = 0;
-    uint32_t visit_count = 0;  // Since its latest growth.
+    bool is_upload = false;
+    uint32_t visit_count = 0;  // Of an upload: since its latest growth.
   };
 
   std::mutex mutex_;

@@ -13,8 +13,8 @@ struct SlotWord {
 // The blocks that a transaction adds to an orphan. For a new orphan, those are all of its blocks.
 struct OrphanGrowth {
   SlotIndex slot{};
-  uint32_t block_count = 0;
-  bool is_upload = false;  // The file has never had a name.
+  int64_t block_count = 0;  // Negative if the orphan shrinks.
+  bool is_upload = false;   // The file has never had a name.
 };
 
 // Returns the slots whose bits are set in up to `word_count` words of the reclaim bitmap.

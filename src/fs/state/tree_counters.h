@@ -32,10 +32,12 @@ inline constexpr uint64_t kUncheckedBlockCount = kMaxAtomicWriteSize / kBlockSiz
 struct SpaceConsumer {
   uint16_t tree = 0;
   bool is_large_orphan = false;  // Such as an upload.
+  uint32_t block_count = 0;
   bool may_evict = true;
 
   static SpaceConsumer make(const InodeRecord& file) {
-    return {file.cache_tree, file.is_orphan() && file.block_count > kUncheckedBlockCount};
+    return {file.cache_tree, file.is_orphan() && file.block_count > kUncheckedBlockCount,
+            file.block_count};
   }
 };
 
