@@ -9,8 +9,7 @@ import os
 import time
 
 from harness.files import write_with_parents
-from harness.ring_cluster import run_test
-from harness.verdict import SetupError
+from harness.operator_cluster import run_test
 from harness.waiting import wait_or_fail
 
 OLD_COUNT = 4500
@@ -32,13 +31,12 @@ def count_missing_files(paths):
     return sum(not os.path.exists(path) for path in paths)
 
 
-def find_bug(ring, is_control):
-    mount_points = [ring.mount_pool() for _ in range(HOST_COUNT)]
+def check_behaviour(fixture):
+    pool = fixture.create_pool("pool", size="384M")
+    mount_points = [fixture.mount_pool(pool) for _ in range(HOST_COUNT)]
     budget = f"{(OLD_COUNT + NEW_COUNT) * 4}K"
-    tree = f"{mount_points[0]}/cache"
-    if ring.run_command("cache", "create", tree, "--max-size", budget).returncode != 0:
-        raise SetupError("cache create failed")
-    old_layout = BAZEL_LAYOUT if is_control else SCCACHE_LAYOUT
+    fixture.run_command("cache", "create", f"{mount_points[0]}/cache", "--max-size", budget)
+    old_layout = BAZEL_LAYOUT if fixture.is_control else SCCACHE_LAYOUT
     old_paths = write_entries(mount_points[0], old_layout, OLD_COUNT)
     time.sleep(2)
     new_paths = write_entries(mount_points[0], BAZEL_LAYOUT, NEW_COUNT)
@@ -55,4 +53,4 @@ def find_bug(ring, is_control):
         return f"{missing_count} new entries were evicted, and {count_missing_files(old_paths)} old"
 
 
-run_test(find_bug, server_options=("--size", "384M"))
+run_test(check_behaviour)
