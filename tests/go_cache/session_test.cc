@@ -209,13 +209,19 @@ TEST_F(GoCacheTest, RefusedLookupIsAMissDespiteALocalCopy) {
   }
 }
 
-// The listener of the fixture has no TLS.
 TEST_F(GoCacheTest, FailedTlsHandshakeIsAMissDespiteALocalCopy) {
   run_session("writer", format_put());
   const auto local_store = REQUIRE(go_cache::LocalStore::open(local_.get_path() / "writer"));
-  url_.insert(url_.find(':'), "s");
-  go_cache::RemoteStore remote_store(get_cache_url(), options_, *local_store);
-  for (int count = 0; count < 2; ++count) EXPECT_FALSE(remote_store.download_entry({0}));
+  SocketAddress address = REQUIRE(resolve_address("127.0.0.1:0")).front();
+  const FileDescriptor listener = REQUIRE(open_listener(address));
+  url_ = "https://" + address.format_text();
+  FileDescriptor connection;
+  const std::jthread server([&] {
+    connection = FileDescriptor(accept(listener.get(), nullptr, nullptr));
+    constexpr std::string_view kResponse = "HTTP/1.1 400 Error\r\n\r\n";
+    EXPECT_GT(send(connection.get(), kResponse.data(), kResponse.size(), 0), 0);
+  });
+  EXPECT_FALSE(go_cache::RemoteStore(get_cache_url(), options_, *local_store).download_entry({0}));
   EXPECT_TRUE(local_store->find_entry({0}));
 }
 
