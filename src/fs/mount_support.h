@@ -91,6 +91,9 @@ class MountSupport {
   static bool is_leaving(const FileSystem& file_system);
   // Changes FileSystemOptions::is_read_only for later calls.
   static void set_read_only(FileSystem& file_system, bool is_read_only);
+  // Changes with each rejoin after a fence, which ends this host's locks and marks. Needs no round
+  // trip.
+  static Result<uint64_t> get_incarnation(FileSystem& file_system, const Caller& caller);
   // Leaves this host's mount marks on exactly `directories`. Other hosts get EBUSY from renaming or
   // removing those while this host is live. A repeated call restores what an error or a fence has
   // left out, and otherwise does not access the pool.
@@ -122,6 +125,8 @@ class MountSupport {
   // After set_closing() or another host's mark_writing(), a host whose heartbeat has stopped for
   // 1.5 s no longer keeps the program from starting.
   static Result<void> mark_writing(File& file, const Caller& caller);
+  // True if the mark of `file` is not from `incarnation`. Repeating its call sets it again.
+  static bool has_lost_mark(const File& file, uint64_t incarnation);
 
   // Takes the lock of a writable memory mapping until the handle closes. With `should_wait` it
   // requests the lock from its holder, and waits behind earlier waiters; without, either gives

@@ -222,8 +222,11 @@ Result<void> ReconnectingConnection::ensure_connected(const std::stop_token* sto
 
 Result<void> ReconnectingConnection::resolve_abandoned_writes() {
   if (is_recovering_ || abandoned_writes_.is_empty()) return {};
-  return run_without_recovery(
-      [&] { return abandoned_writes_.run_tasks([this] { return is_stop_requested(); }, *this); });
+  // An abort of the wait for another thread's task is an outage, like one of the task itself.
+  return run_wait(stop_token_, [&](const std::stop_token&) {
+    return run_without_recovery(
+        [&] { return abandoned_writes_.run_tasks([this] { return is_stop_requested(); }, *this); });
+  });
 }
 
 Result<void> ReconnectingConnection::ensure_ready(PartitionSet partitions) {

@@ -15,6 +15,14 @@ foreach(name IN LISTS names)
                          PROPERTIES PROCESSORS ${core_count})
 endforeach()
 
+function(add_regression_variant name variant)
+  poolfs_add_script_test(regressions/${name}/${variant} TIMEOUT 320
+                         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:poolfs_cli> ${name}
+                                 --${variant})
+endfunction()
+add_regression_variant(core/short_append_omits_stored_part mount)
+add_regression_variant(mount/rejoined_host_keeps_pages_of_taken_mapping_lock expiry)
+
 foreach(name check-runner check-known-issues)
   poolfs_add_script_test(regressions/${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/${name})
 endforeach()

@@ -181,6 +181,7 @@ void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
 Result<void> PoolHandler::update_open_file(FileNode& file, const std::stop_token& stop_token) {
   if (file.handle_count == 0) return {};
   const PrepareWait prepare_wait = [&] { return stop_token; };
+  std::ignore = restore_marks(file_system_, file, {.stop_token = stop_token});
   const uint64_t change_count = file.copy_size().get_change_count();
   const Attributes attributes =
       TRY(file_system_.get_attributes({.stop_token = stop_token}, file.inode));

@@ -251,7 +251,7 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
   Reply flush_file(const RequestContext& context);
   Result<void> release_closed_locks(const std::shared_ptr<Handle>& handle, const Caller& caller,
                                     std::optional<uint64_t> record_lock_owner,
-                                    const PrepareWait& prepare_wait);
+                                    bool ends_record_locks, const PrepareWait& prepare_wait);
   // Keeps `handle` open, with its locks, until the stores of all mappings are saved.
   void defer_lock_release(const Request& request, const std::shared_ptr<Handle>& handle);
   Result<void> mark_locks_closing(Handle& handle, const Caller& caller);

@@ -43,8 +43,9 @@ struct OpenFile {
   std::atomic<bool> has_reserved_blocks = false;
   HazardSlot* hazard_slot = nullptr;           // Null for a sealed inode, which is never freed.
   std::atomic<uint32_t> handle_number = 0;     // Assigned with the first lock.
-  std::atomic<uint64_t> lock_incarnation = 0;  // The incarnation that set the first lock.
+  std::atomic<uint64_t> lock_incarnation = 0;  // The incarnation of the latest grant attempt.
   PendingAccess first_use;                     // Zeroed unless the open has counted as use.
+  std::mutex lock_incarnation_mutex;           // Orders the stores to `lock_incarnation`.
   std::once_flag read_ahead_creation;
   std::unique_ptr<ReadAhead> read_ahead;  // For an immutable file on a remote host.
 };

@@ -152,6 +152,7 @@ class GrantAttempt {
   Result<GrantOutcome> store_outcome() {
     TRY(store_locks(context_, set_, locks_));
     GrantOutcome outcome;
+    outcome.locking_handles = list_locking_handles(context_, set_.inode, locks_);
     outcome.has_stored_locks = locks_ != set_.locks;
     outcome.lock_hash = std::hash<std::string_view>()(
         {reinterpret_cast<const char*>(set_.locks.data()), std::span(set_.locks).size_bytes()});

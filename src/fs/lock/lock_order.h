@@ -24,6 +24,7 @@
 #include <vector>
 
 #include "format/records.h"
+#include "fs/state/held_locks.h"
 
 namespace poolfs {
 
@@ -62,6 +63,7 @@ struct GrantOptions {
 };
 
 struct GrantOutcome {
+  LockingHandles locking_handles;
   bool has_stored_locks = false;
   bool has_queue_entries = false;
   size_t min_predecessor_count = SIZE_MAX;  // Over the entries of the queue.

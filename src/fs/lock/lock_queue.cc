@@ -43,7 +43,7 @@ Result<void> LockQueue::wait_for_lock(File& file, const FileLock& lock,
     }
   } while (notification && !is_stopped_or_aborted(stop_token));
   queue.leave_queue(stop_token);
-  return notification ? make_error(EINTR) : notification;
+  return notification ? translate_error({EINTR, {}}, stop_token) : notification;
 }
 
 Result<bool> LockQueue::try_lock_in_order(File& file, const FileLock& lock,
@@ -100,6 +100,8 @@ LockQueue::FinishedWaiters LockQueue::advance_waiters(const std::stop_token& sto
     if (is_delayed(waiter)) waiter.delay += elapsed;
     if (waiter.status == WaiterStatus::kBehindReadyWaiter) waiter.ready_delay += elapsed;
   }
+  HeldLocks& holders = volume_.get_held_locks();
+  const uint64_t grant_count = holders.get_grant_count();
   std::vector<WaiterState> waiters;
   auto outcome =
       volume_.run({.stop_token = stop_token}, Access::kCoordinate, [&](Context& context) {
@@ -108,6 +110,12 @@ LockQueue::FinishedWaiters LockQueue::advance_waiters(const std::stop_token& sto
       });
   needs_advance_ = !outcome || outcome->has_stored_locks;
   if (outcome) {
+    const LockingHandles& handles = outcome->locking_handles;
+    holders.record_releases(handles, grant_count);
+    for (const WaiterState& waiter : waiters) {
+      if (is_granted(waiter))
+        holders.record_grant(handles.inode, waiter.file->handle_number, handles.incarnation);
+    }
     if (outcome->lock_hash != outcome_.lock_hash) time_since_change_ = {};
     outcome_ = std::move(*outcome);
     waiters_ = std::move(waiters);

@@ -254,9 +254,17 @@ LockEntry make_lock_entry(const Context& context, OpenFile& file, const FileLock
           .kind = kind};
 }
 
+LockingHandles list_locking_handles(const Context& context, InodeNumber inode,
+                                    const LockVector& locks) {
+  LockingHandles handles{inode, get_incarnation(context), {}};
+  for (const LockEntry& lock : locks) {
+    if (lock.incarnation == handles.incarnation) handles.handle_numbers.push_back(lock.handle);
+  }
+  return handles;
+}
+
 Result<void> check_not_broken(const Context& context, const OpenFile& file, const LockSet& set) {
-  const bool is_fenced =
-      file.lock_incarnation != 0 && file.lock_incarnation != get_incarnation(context);
+  const bool is_fenced = has_lost_lock(file, get_incarnation(context));
   if (is_fenced || std::ranges::any_of(set.locks, [&](const LockEntry& lock) {
         return lock.state == LockState::kBroken && is_set_through(lock, file);
       })) {
@@ -299,10 +307,19 @@ Result<void> grant_request(Context& context, OpenFile& file, LockVector& locks,
     TRY(context.txn.add_to_write_set(
         get_owner_word(context.layout, file.get_inode_number(), other)));
     other.state = LockState::kBroken;
+    // The holder of a mapping lock polls only the content version.
+    if (other.kind == LockKind::kMapping)
+      TRY(add_entry_to_write_set(context.txn,
+                                 TRY(load_inode(context, file.get_inode_number())).entry));
   }
   // Set this before the commit. Otherwise a concurrent write through `file` could skip
   // check_handle_locks() although the lock exists.
-  if (request.type != LockType::kUnlock) file.lock_incarnation = request.incarnation;
+  if (request.type != LockType::kUnlock) {
+    // An attempt of a fenced incarnation must not replace the value of its successor.
+    const std::scoped_lock lock(file.lock_incarnation_mutex);
+    if (file.lock_incarnation == 0 || !context.host.get_pool_context().is_fenced)
+      file.lock_incarnation = request.incarnation;
+  }
   locks = apply_request(locks, request);
   return {};
 }

@@ -62,6 +62,13 @@ inline bool is_set_through(const LockEntry& lock, const OpenFile& file) {
   return lock.incarnation == file.lock_incarnation && lock.handle == file.handle_number;
 }
 
+LockingHandles list_locking_handles(const Context& context, InodeNumber inode,
+                                    const LockVector& locks);
+// True if `file` has held a lock at the end of an earlier incarnation than `incarnation`.
+inline bool has_lost_lock(const OpenFile& file, uint64_t incarnation) {
+  return file.volume.get_held_locks().has_lost_lock(file.get_inode_number(), file.handle_number,
+                                                    incarnation);
+}
 Result<void> check_not_broken(const Context& context, const OpenFile& file, const LockSet& set);
 // Returns the oldest lock that a live host holds in conflict with `request`. Returns a lock whose
 // handle is being closed only if there is no other.

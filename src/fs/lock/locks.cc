@@ -78,12 +78,19 @@ Result<void> check_no_foreign_mark(Context& context, const LockSet& set, LockKin
   return {};
 }
 
-// Returns the conflict that kept the lock from being set, if there is one.
+// Unlike a lock, such a mark can be set again through a handle that has lost it by a fence.
+bool is_program_mark(LockKind kind) {
+  return kind == LockKind::kExecution || kind == LockKind::kWriter;
+}
+
+// Returns the conflict that kept the lock from being set. Without one, sets `handles`.
 Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
                                               const FileLock& lock, LockKind kind,
+                                              LockingHandles& handles,
                                               std::optional<HostIndex>* late_host = nullptr) {
   LockSet set = TRY(load_locks(context, file.get_inode_number()));
-  if (lock.type != LockType::kUnlock) TRY(check_not_broken(context, file, set));
+  if (lock.type != LockType::kUnlock && !is_program_mark(kind))
+    TRY(check_not_broken(context, file, set));
   if (kind == LockKind::kWriter) TRY(check_no_foreign_mark(context, set, LockKind::kExecution));
   if (kind == LockKind::kExecution && !file.attributes.is_immutable) {
     TRY(check_no_foreign_mark(context, set, LockKind::kWriter, late_host));
@@ -98,6 +105,7 @@ Result<std::optional<LockEntry>> try_set_lock(Context& context, OpenFile& file,
   }
   TRY(grant_request(context, file, locks, request));
   TRY(store_locks(context, set, locks));
+  handles = list_locking_handles(context, set.inode, locks);
   return std::nullopt;
 }
 
@@ -116,7 +124,8 @@ ReleaseStep make_unlock_step(const OpenFile& file, const FileLock& lock, LockKin
              entry.last_byte <= request.last_byte;
     };
     if (TRY(remove_first_locks(context, attributes.inode, is_in_range))) return true;
-    TRY(try_set_lock(context, handle, lock, kind));
+    LockingHandles handles;
+    TRY(try_set_lock(context, handle, lock, kind, handles));
     return false;
   };
 }
@@ -139,9 +148,18 @@ Result<void> complete_release(Volume& volume, const Caller& caller, Error error,
 Result<std::optional<LockEntry>> run_lock_request(OpenFile& file, const Caller& caller,
                                                   const FileLock& lock, LockKind kind,
                                                   std::optional<HostIndex>* late_host = nullptr) {
+  HeldLocks& holders = file.volume.get_held_locks();
+  const uint64_t grant_count = holders.get_grant_count();
+  LockingHandles handles;
   auto conflict = file.volume.run(caller, Access::kCoordinate, [&](Context& context) {
-    return try_set_lock(context, file, lock, kind, late_host);
+    return try_set_lock(context, file, lock, kind, handles, late_host);
   });
+  if (conflict && !*conflict) {
+    holders.record_releases(handles, grant_count);
+    if (is_program_mark(kind)) holders.remove_handle(handles.inode, file.handle_number);
+    if (lock.type != LockType::kUnlock)
+      holders.record_grant(handles.inode, file.handle_number, handles.incarnation);
+  }
   if (!conflict && lock.type == LockType::kUnlock) {
     const std::string description =
         fmt::format("release the lock of kind {} and owner {:x} on bytes {} to {} of inode {}",
@@ -231,6 +249,7 @@ Result<void> check_handle_locks(Context& context, OpenFile& file) {
 
 Result<void> release_handle_locks(OpenFile& file) {
   const InodeNumber inode = file.get_inode_number();
+  file.volume.get_held_locks().remove_handle(inode, file.handle_number);
   const auto is_of_handle = [incarnation = file.lock_incarnation.load(),
                              handle = file.handle_number.load()](const LockEntry& lock) {
     return lock.incarnation == incarnation && lock.handle == handle;
@@ -331,6 +350,16 @@ Result<bool> MountSupport::has_intact_locks(File& file, const Caller& caller) {
     TRY(renew_expired_lease(context, context.layout.get_home_partition(set.inode)));
     return true;
   });
+}
+
+Result<uint64_t> MountSupport::get_incarnation(FileSystem& file_system, const Caller& caller) {
+  return file_system.volume_->run(caller, Access::kRead, [](Context& context) -> Result<uint64_t> {
+    return poolfs::get_incarnation(context);
+  });
+}
+
+bool MountSupport::has_lost_mark(const File& file, uint64_t incarnation) {
+  return has_lost_lock(*file.state_, incarnation);
 }
 
 Result<void> MountSupport::set_closing(File& file, const Caller& caller, bool is_closing) {

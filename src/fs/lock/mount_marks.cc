@@ -77,10 +77,7 @@ Result<void> MountSupport::update_mount_marks(FileSystem& file_system, const Cal
                                               MountMarks& marks) {
   if (directories.empty() && marks.incarnations.empty()) return {};
   Volume& volume = *file_system.volume_;
-  const uint64_t incarnation =
-      TRY(volume.run(caller, Access::kRead, [](Context& context) -> Result<uint64_t> {
-        return get_incarnation(context);
-      }));
+  const uint64_t incarnation = TRY(get_incarnation(file_system, caller));
   Result<void> result;
   for (const InodeNumber directory : directories) {
     uint64_t& owner = marks.incarnations[directory];

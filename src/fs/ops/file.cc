@@ -23,10 +23,12 @@ Result<size_t> transfer_in_parts(Access access, size_t size, const Transfer& tra
   do {
     const size_t part_size = std::min(size - total, kMaxAtomicWriteSize);
     Result<size_t> count = transfer(total, part_size);
-    // After an outage, the failed part may have been written. A short count would claim that it was
-    // not, so return the error.
-    if (!count)
-      return access == Access::kWrite && total > 0 && !count.error().is_outage ? total : count;
+    if (!count) {
+      // A short count would claim that the failed part was not written.
+      const bool may_be_written =
+          count.error().is_outage || has_error_kind(count, ErrorKind::kOutcomeUnknown);
+      return access == Access::kWrite && total > 0 && !may_be_written ? total : count;
+    }
     total += *count;
     if (*count < part_size) break;
   } while (total < size);

@@ -10,6 +10,7 @@
 #include "fs/state/content_cache.h"
 #include "fs/state/distributed_directories.h"
 #include "fs/state/held_images.h"
+#include "fs/state/held_locks.h"
 #include "fs/state/orphan_queue.h"
 #include "fs/state/pending_accesses.h"
 #include "fs/state/read_ahead.h"
@@ -91,6 +92,7 @@ class Volume {
   ReadAhead::Budget& get_read_ahead_budget() { return read_ahead_budget_; }
   UnpinCounter& get_unpin_counter() { return unpin_counter_; }
   HeldImages& get_held_images() { return held_images_; }
+  HeldLocks& get_held_locks() { return held_locks_; }
   OrphanQueue& get_orphans() { return orphans_; }
   PendingAccesses& get_pending_accesses() { return pending_accesses_; }
   ShardState& get_shard_state(uint32_t line) { return shard_states_.get_state(line); }
@@ -202,6 +204,7 @@ class Volume {
   ContentCache content_cache_{options_.content_cache_size};
   ReadAhead::Budget read_ahead_budget_{options_.read_ahead_size / ReadAhead::kChunkSize};
   HeldImages held_images_;
+  HeldLocks held_locks_;
   OrphanQueue orphans_;
   PendingAccesses pending_accesses_;
   ShardStates shard_states_;

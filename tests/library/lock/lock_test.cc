@@ -4,6 +4,7 @@
 #include "fs/mount_support.h"
 #include "library/concurrency.h"
 #include "library/manual_clock_fixture.h"
+#include "poolfs/admin.h"
 
 namespace poolfs::test {
 namespace {
@@ -308,6 +309,38 @@ TEST_P(LockTest, ExclusiveLockSerializesIncrements) {
     }
   });
   EXPECT_EQ(REQUIRE(first_.read_file("file")), "400");
+}
+
+// Only a remote host can be fenced while it runs.
+class RemoteLockTest : public LockTest {};
+INSTANTIATE_TEST_SUITE_P(, RemoteLockTest, testing::Values(Backend::kTcp),
+                         testing::PrintToStringParamName());
+
+TEST_P(RemoteLockTest, FenceFailsExactlyTheHandlesThatHoldALock) {
+  File unlocked = open_file(second_);
+  ASSERT_OK(try_lock(unlocked, make_lock(kExclusive)));
+  ASSERT_OK(try_lock(unlocked, make_lock(kUnlock)));
+  File unlocked_by_other_handle = open_file(second_);
+  ASSERT_OK(unlocked_by_other_handle.set_lock({}, make_lock(kExclusive), true));
+  ASSERT_OK(try_lock(unlocked, make_lock(kUnlock)));
+  File partly_unlocked = open_file(second_);
+  ASSERT_OK(try_lock(partly_unlocked, make_lock(kExclusive, 0, 9)));
+  ASSERT_OK(try_lock(partly_unlocked, make_lock(kUnlock, 0, 4)));
+  File waiter = open_file(second_);
+  ASSERT_OK(waiter.set_lock({}, make_lock(kShared, 20, 29, 2), true));
+
+  ASSERT_OK(fence_host(pool_->open(), second_->get_host_index()));
+  // The request that discovers the fence may fail. The host then joins anew.
+  EXPECT_THAT(get_errno(second_.write_file("other", "")), testing::AnyOf(0, EIO));
+  for (File* file : {&unlocked, &unlocked_by_other_handle}) {
+    EXPECT_OK(append_string(*file, "x"));
+    EXPECT_OK(try_lock(*file, make_lock(kExclusive)));
+    EXPECT_OK(append_string(*file, "x"));
+  }
+  for (File* file : {&partly_unlocked, &waiter}) {
+    EXPECT_OK(try_lock(*file, make_lock(kUnlock)));
+    EXPECT_ERRNO(append_string(*file, "x"), EIO);
+  }
 }
 
 }  // namespace

@@ -3,8 +3,10 @@
 namespace poolfs::fuse {
 namespace {
 
-// Removes the range of `removed` from the elements of `locks` that have its owner and kind.
-void subtract_range(std::vector<FileLock>& locks, const FileLock& removed) {
+// Removes the range of `removed` from the elements of `locks` that have its owner and kind. Returns
+// false if none overlaps it.
+bool subtract_range(std::vector<FileLock>& locks, const FileLock& removed) {
+  bool has_overlap = false;
   std::vector<FileLock> result;
   for (const FileLock& lock : locks) {
     if (lock.owner != removed.owner || lock.is_flock != removed.is_flock ||
@@ -12,6 +14,7 @@ void subtract_range(std::vector<FileLock>& locks, const FileLock& removed) {
       result.push_back(lock);
       continue;
     }
+    has_overlap = true;
     if (lock.first_byte < removed.first_byte) {
       result.emplace_back(lock).last_byte = removed.first_byte - 1;
     }
@@ -20,24 +23,28 @@ void subtract_range(std::vector<FileLock>& locks, const FileLock& removed) {
     }
   }
   locks = std::move(result);
+  return has_overlap;
 }
 
 }  // namespace
 
-void ConfirmedLocks::record_request(InodeNumber inode, uint64_t handle_id,
+bool ConfirmedLocks::record_request(InodeNumber inode, uint64_t handle_id,
                                     const FileLock& request) {
   const std::scoped_lock lock(mutex_);
+  bool has_overlap = false;
   if (const auto position = locks_.find(inode); position != locks_.end()) {
-    for (auto& [id, locks] : position->second) subtract_range(locks, request);
+    for (auto& [id, locks] : position->second) has_overlap |= subtract_range(locks, request);
   }
   if (request.type != LockType::kUnlock) locks_[inode][handle_id].push_back(request);
+  return has_overlap;
 }
 
-void ConfirmedLocks::remove_handle(InodeNumber inode, uint64_t handle_id) {
+bool ConfirmedLocks::remove_handle(InodeNumber inode, uint64_t handle_id) {
   const std::scoped_lock lock(mutex_);
   auto& handles = locks_[inode];
-  handles.erase(handle_id);
+  const auto element = handles.extract(handle_id);
   if (handles.empty()) locks_.erase(inode);
+  return !element.empty() && !element.mapped().empty();
 }
 
 std::vector<FileLock> ConfirmedLocks::make_rollback(InodeNumber inode, FileLock request) {

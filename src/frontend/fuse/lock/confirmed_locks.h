@@ -12,9 +12,10 @@ namespace poolfs::fuse {
 // has set its lock can release exactly the rest. Thread-safe.
 class ConfirmedLocks {
  public:
-  // For an unlock, or a lock whose request succeeds.
-  void record_request(InodeNumber inode, uint64_t handle_id, const FileLock& request);
-  void remove_handle(InodeNumber inode, uint64_t handle_id);
+  // For an unlock, or a lock whose request succeeds. Returns true if it ends or replaces a lock.
+  bool record_request(InodeNumber inode, uint64_t handle_id, const FileLock& request);
+  // Returns true if the handle had a lock.
+  bool remove_handle(InodeNumber inode, uint64_t handle_id);
   // Returns an unlock for each part of `request` on which its owner has no confirmed lock.
   std::vector<FileLock> make_rollback(InodeNumber inode, FileLock request);
 

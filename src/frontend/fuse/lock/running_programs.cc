@@ -9,6 +9,9 @@
 namespace poolfs::fuse {
 namespace {
 
+// A call goes on without its mark after any other error, such as a lack of space.
+bool is_fatal_mark_error(const Error& error) { return error.code == ETXTBSY || error.is_outage; }
+
 // A handle with a lock fails after its host was fenced, so the program's own one takes none.
 Result<std::shared_ptr<File>> create_mark(FileSystem& file_system, InodeNumber inode,
                                           const Caller& caller,
@@ -16,21 +19,25 @@ Result<std::shared_ptr<File>> create_mark(FileSystem& file_system, InodeNumber i
   Result<File> handle = file_system.open(caller, inode, O_PATH);
   const Result<void> result = handle.and_then([&](File& file) { return set_mark(file, caller); });
   if (result) return std::make_shared<File>(std::move(*handle));
-  if (result.error().code != ETXTBSY && !result.error().is_outage) return nullptr;
+  if (!is_fatal_mark_error(result.error())) return nullptr;
   return tl::make_unexpected(result.error());
+}
+
+std::shared_ptr<File> copy_execution_mark(FileNode& file) {
+  const std::scoped_lock lock(file.execution_mutex);
+  return file.execution_mark.lock();
 }
 
 }  // namespace
 
 Result<std::shared_ptr<File>> mark_running(FileSystem& file_system, FileNode& file,
                                            const Caller& caller) {
-  std::unique_lock lock(file.execution_mutex);
-  std::shared_ptr<File> mark = file.execution_mark.lock();
-  lock.unlock();
-  // This fails for a mark from before the host was fenced.
+  std::shared_ptr<File> mark = copy_execution_mark(file);
   if (mark && MountSupport::mark_running(*mark, caller)) return mark;
   mark = TRY(create_mark(file_system, file.inode, caller, &MountSupport::mark_running));
-  lock.lock();
+  const std::scoped_lock lock(file.execution_mutex);
+  // restore_marks() finds only one mark, so concurrent starts must share it.
+  if (auto shared_mark = file.execution_mark.lock()) return shared_mark;
   file.execution_mark = mark;
   return mark;
 }
@@ -66,6 +73,7 @@ Result<void> WriterMark::activate_mark(const Caller& caller) {
   has_changed_content_ = true;
   if (!is_program_) return {};
   if (const auto mark = copy_mark()) {
+    TRY(restore_mark(TRY(MountSupport::get_incarnation(file_system_, caller)), caller));
     if (!is_closed_.exchange(false)) return {};
     const auto lock = TRY(lock_unless_aborted(announcement_mutex_));
     // After an error, the mark still holds for as long as this host sends heartbeats.
@@ -77,6 +85,14 @@ Result<void> WriterMark::activate_mark(const Caller& caller) {
   const std::scoped_lock lock(mutex_);
   if (!mark_) mark_ = std::move(mark);
   return {};
+}
+
+Result<void> WriterMark::restore_mark(uint64_t incarnation, const Caller& caller) {
+  const auto mark = copy_mark();
+  if (!mark || !MountSupport::has_lost_mark(*mark, incarnation)) return {};
+  Result<void> result = MountSupport::mark_writing(*mark, caller);
+  if (result) return announce_close(caller);
+  return is_fatal_mark_error(result.error()) ? result : Result<void>();
 }
 
 bool WriterMark::record_close() {
@@ -123,6 +139,17 @@ void mark_open_writers(FileNode& file, const Caller& caller) {
     // The handle's next change reports the error.
     std::ignore = mark->record_execute_bit(caller);
   }
+}
+
+Result<void> restore_marks(FileSystem& file_system, FileNode& file, const Caller& caller) {
+  const uint64_t incarnation = TRY(MountSupport::get_incarnation(file_system, caller));
+  if (const auto mark = copy_execution_mark(file);
+      mark && MountSupport::has_lost_mark(*mark, incarnation)) {
+    TRY(MountSupport::mark_running(*mark, caller));
+  }
+  for (const auto& mark : file.copy_writer_marks(std::nullopt))
+    TRY(mark->restore_mark(incarnation, caller));
+  return {};
 }
 
 Result<void> mark_writing(WriterMark* mark, const Caller& caller, const PrepareWait& prepare_wait) {

@@ -39,6 +39,8 @@ class WriterMark {
   // announces a close() again if only faults have followed it. If the handle has no mark yet, a
   // later record_execute_bit() makes the announcement.
   Result<void> record_publication(const Caller& caller);
+  // Sets the mark again if it is not from `incarnation`.
+  Result<void> restore_mark(uint64_t incarnation, const Caller& caller);
 
  private:
   enum class Event : uint8_t { kChange, kClose, kFaultAfterClose, kPublication };
@@ -70,6 +72,9 @@ void register_writer(FileNode& file, uint32_t thread_id, const std::shared_ptr<W
                      const Caller& caller);
 // Calls record_execute_bit() for this host's present and future writers of `file`.
 void mark_open_writers(FileNode& file, const Caller& caller);
+
+// Sets those marks of `file` again that a fence has ended. A later call repeats what fails.
+Result<void> restore_marks(FileSystem& file_system, FileNode& file, const Caller& caller);
 
 // Sets `mark`, which may be null, with the retries of retry_while_running().
 Result<void> mark_writing(WriterMark* mark, const Caller& caller, const PrepareWait& prepare_wait);

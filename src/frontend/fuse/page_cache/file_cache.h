@@ -85,11 +85,13 @@ class FileCache {
   Result<size_t> refuse_own_read(FileNode& file, ByteRange range, const PrepareWait& prepare_wait);
 
   // file_cache_mapping_lock.cc
-  // Hands over each mapping lock that another host has requested. One thread calls this.
+  // Hands over each mapping lock that another host has requested, or that this host has
+  // lost. One thread calls this.
   Result<void> yield_mapping_locks(const PrepareWait& prepare_wait);
   // Advances `locked_version` if the mapping lock is intact, and otherwise tries to take it again.
-  // Precedes and follows a local change that has no handle to advance that version.
-  Result<void> confirm_mapping_lock(FileNode& file, const PrepareWait& prepare_wait);
+  // Precedes and follows a local change that has no handle to advance that version. Returns false
+  // if the lock stays lost.
+  Result<bool> confirm_mapping_lock(FileNode& file, const PrepareWait& prepare_wait);
 
   // file_cache_failed_stores.cc. The kernel can forget a node meanwhile, so these take an inode.
   bool has_retained_stores() const { return retaining_file_count_ > 0; }
@@ -221,6 +223,10 @@ class FileCache {
   Result<uint64_t> load_content_version(FileNode& file, const Caller& caller);
   Result<void> yield_mapping_lock(FileNode& file, uint64_t content_version,
                                   const std::stop_token& stop_token);
+  Result<void> abandon_lost_mapping(FileNode& file, const std::stop_token& stop_token);
+  // Drops the pages of the mapping, and ends it.
+  Result<void> release_mapping_lock(FileNode& file, MutexLock& lock,
+                                    const std::stop_token& stop_token);
   // Repeats `wait` after ETIMEDOUT, unless the mount has run out of slots or threads.
   Result<void> wait_for_background_requests(
       const std::stop_token& stop_token, const std::function<Result<void>(DeadlockTimer&)>& wait);

@@ -9,7 +9,8 @@
 // 4. The holder may be paused, so no invalidation waits for such a page.
 // 5. A host loses the lock by a fence, or if another host takes it after the lease. Its stores are
 //    then saved if and only if it gets the lock again at FileNode::locked_version. A version never
-//    repeats, so no other host has changed the file meanwhile.
+//    repeats, so no other host has changed the file meanwhile. A host that finds its lock lost
+//    goes through step 2, so that no later store is made without the lock.
 #include <fcntl.h>
 
 #include <thread>
@@ -179,17 +180,19 @@ Result<std::optional<File>> FileCache::reclaim_mapping_lock(FileNode& file, cons
   return writer;
 }
 
-Result<void> FileCache::confirm_mapping_lock(FileNode& file, const PrepareWait& prepare_wait) {
-  if (!file.has_mapping) return {};
+Result<bool> FileCache::confirm_mapping_lock(FileNode& file, const PrepareWait& prepare_wait) {
+  if (!file.has_mapping) return true;
   const Caller caller{.stop_token = prepare_wait()};
   const auto lock = TRY(lock_unless_aborted(file.mapping_mutex));
-  if (!file.mapping || file.is_mapping_lock_changing) return {};
+  if (!file.mapping || file.is_mapping_lock_changing) return true;
   uint64_t old_version = file.locked_version;
   const uint64_t version = TRY(load_content_version(file, caller));
-  if (TRY(file.mapping->has_lost_mapping_lock(caller)))
-    return file.mapping->reclaim_lock(caller).map([](bool) {});
-  file.locked_version.compare_exchange_strong(old_version, version);
-  return {};
+  if (!TRY(file.mapping->has_lost_mapping_lock(caller))) {
+    file.locked_version.compare_exchange_strong(old_version, version);
+  } else if (!TRY(file.mapping->reclaim_lock(caller))) {
+    return false;
+  }
+  return true;
 }
 
 Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
@@ -198,6 +201,8 @@ Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
   std::vector<ContentState> states(files.size());
   std::ranges::transform(files, states.begin(), &FileNode::copy_content_state);
   TRY(MountSupport::update_content_states(file_system_, {.stop_token = prepare_wait()}, states));
+  const uint64_t incarnation =
+      TRY(MountSupport::get_incarnation(file_system_, {.stop_token = prepare_wait()}));
   for (size_t index = 0; index < files.size(); ++index) {
     FileNode& file = *files[index];
     file.record_content_state(states[index]);
@@ -206,8 +211,12 @@ Result<void> FileCache::yield_mapping_locks(const PrepareWait& prepare_wait) {
     if (version && *version != file.unrequested_version) {
       std::ignore = yield_mapping_lock(file, *version, prepare_wait());
     }
-    if (version && *version != file.locked_version)
-      std::ignore = confirm_mapping_lock(file, prepare_wait);
+    if (!version) continue;
+    if (incarnation != file.confirmed_incarnation ||
+        (*version != file.locked_version &&
+         !confirm_mapping_lock(file, prepare_wait).value_or(true))) {
+      std::ignore = abandon_lost_mapping(file, prepare_wait());
+    }
   }
   return {};
 }
@@ -220,6 +229,22 @@ Result<void> FileCache::yield_mapping_lock(FileNode& file, uint64_t content_vers
     file.unrequested_version = content_version;
     return {};
   }
+  return release_mapping_lock(file, lock, stop_token);
+}
+
+Result<void> FileCache::abandon_lost_mapping(FileNode& file, const std::stop_token& stop_token) {
+  MutexLock lock(file.mapping_mutex);
+  if (!file.mapping || file.is_mapping_lock_changing) return {};
+  const Caller caller{.stop_token = stop_token};
+  const uint64_t incarnation = TRY(MountSupport::get_incarnation(file_system_, caller));
+  if (TRY(file.mapping->has_lost_mapping_lock(caller)))
+    return release_mapping_lock(file, lock, stop_token);
+  file.confirmed_incarnation = incarnation;
+  return {};
+}
+
+Result<void> FileCache::release_mapping_lock(FileNode& file, MutexLock& lock,
+                                             const std::stop_token& stop_token) {
   file.is_mapping_lock_changing = true;
   const Result<void> result = drop_mapped_pages(file, lock, stop_token);
   file.is_mapping_lock_changing = false;

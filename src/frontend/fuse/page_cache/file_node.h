@@ -391,6 +391,8 @@ struct FileNode : std::enable_shared_from_this<FileNode> {
   std::atomic<bool> is_awaiting_mapping_lock = false;
   // The content version at which no other host had requested the mapping lock.
   std::atomic<uint64_t> unrequested_version = 0;
+  // The incarnation in which FileCache::abandon_lost_mapping() has last found the lock held.
+  std::atomic<uint64_t> confirmed_incarnation = 0;
   uint32_t failed_handover_count = 0;  // In a row.
 
   // The kernel would pass the error of a write-back to any one read(), write() or close(), of any

@@ -218,10 +218,9 @@ Reply PoolHandler::release_handle(const RequestContext& context) {
   if (handle_id == HandleTable::kNoHandleId) return 0;
   lock_owners_.remove_handle(context.node.inode, handle_id);
   const std::shared_ptr<Handle> handle = handles_.remove_handle(handle_id);
-  handle->is_released = true;
   image_holds_->record_use(context.node.inode);
-  if (handle->has_set_lock) {
-    confirmed_locks_.remove_handle(context.node.inode, handle_id);
+  if (handle->has_set_lock && confirmed_locks_.remove_handle(context.node.inode, handle_id)) {
+    handle->was_released_with_locks = true;
     file_cache_.save_or_discard_retained_stores(context.request.prepare_wait);
   }
   // A rename looks for marks only while has_mappings(), which ends before this mark is removed.

@@ -149,10 +149,10 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
   // The descriptor is closed whatever the result, so an interrupt must not stop these calls.
   const Caller caller{.uid = context.caller.uid, .gid = context.caller.gid};
   const bool has_record_locks = lock_owners_.remove_owner(context.node.inode, arguments.lock_owner);
-  if (has_record_locks) {
-    confirmed_locks_.record_request(context.node.inode, arguments.fh,
-                                    {.type = LockType::kUnlock, .owner = arguments.lock_owner});
-  }
+  const bool ends_record_locks =
+      has_record_locks &&
+      confirmed_locks_.record_request(context.node.inode, arguments.fh,
+                                      {.type = LockType::kUnlock, .owner = arguments.lock_owner});
   Result<void> write_back;
   if (handle.is_read_write) {
     if (handle.node) file_cache_.check_dropped_pages(*handle.node, context.request.prepare_wait);
@@ -169,9 +169,9 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
                              : announce_close();
   }
   if (!has_record_locks && !handle.has_set_lock) return make_empty_reply(write_back);
-  const auto release =
-      std::bind_front(&PoolHandler::release_closed_locks, this, handle.shared_from_this(), caller,
-                      has_record_locks ? std::optional(arguments.lock_owner) : std::nullopt);
+  const auto release = std::bind_front(
+      &PoolHandler::release_closed_locks, this, handle.shared_from_this(), caller,
+      has_record_locks ? std::optional(arguments.lock_owner) : std::nullopt, ends_record_locks);
   const auto deferred_release = std::bind_front(release, make_deferred_wait(context.request));
   const Result<void> result = has_record_locks || !is_remote_
                                   ? release(make_uninterruptible_wait(context.request))
@@ -184,11 +184,12 @@ Reply PoolHandler::flush_file(const RequestContext& context) {
 Result<void> PoolHandler::release_closed_locks(const std::shared_ptr<Handle>& handle,
                                                const Caller& caller,
                                                std::optional<uint64_t> record_lock_owner,
+                                               bool ends_record_locks,
                                                const PrepareWait& prepare_wait) {
   Result<void> saving = file_cache_.flush_all_dirty_pages(prepare_wait);
   if (!saving && is_stopped_or_aborted({})) return saving;
   // After the RELEASE, the end of this task closes the handle.
-  if (record_lock_owner || handle->is_released) {
+  if (ends_record_locks || handle->was_released_with_locks) {
     file_cache_.save_or_discard_retained_stores(prepare_wait);
   }
   if (record_lock_owner) {
@@ -205,7 +206,7 @@ void PoolHandler::defer_lock_release(const Request& request,
   request.prepare_wait();
   closing_tasks_.defer_task([this, handle, prepare_wait = make_deferred_wait(request)] {
     Result<void> saving = file_cache_.save_all_stores(prepare_wait);
-    file_cache_.save_or_discard_retained_stores(prepare_wait);
+    if (handle->was_released_with_locks) file_cache_.save_or_discard_retained_stores(prepare_wait);
     return saving;
   });
 }

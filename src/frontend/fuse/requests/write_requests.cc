@@ -28,6 +28,17 @@ bool may_have_later_parts(const fuse_write_in& write) {
   return write.size >= kMinPartSize && has_asynchronous_requests(write.flags);
 }
 
+// The kernel converts the error of a later part into a short count, which claims that the part was
+// not written. If a fence has left that unknown, the handle's next write reports the error.
+void record_part_outcome(Handle& handle, const fuse_write_in& write, const Result<size_t>& size) {
+  const uint64_t part_offset = handle.next_part_offset.exchange(
+      size.value_or(0) >= kMinPartSize ? write.offset + *size : UINT64_MAX);
+  if (write.offset == part_offset && has_error_kind(size, ErrorKind::kOutcomeUnknown) &&
+      !size.error().is_outage) {
+    handle.has_unreported_write_error = true;
+  }
+}
+
 // False while an append at `offset` would have to wait for an earlier part. The kernel may have got
 // a larger size since it placed the first one.
 bool is_next_part(const CachedSize& cached_size, uint64_t offset) {
@@ -82,6 +93,8 @@ Reply PoolHandler::write_file(const RequestContext& context) {
                             make_uninterruptible_wait(context.request));
     return reply_with_size(context.request, arguments.size);
   }
+  if (handle.has_unreported_write_error.exchange(false))
+    return make_error(EIO, "the part after the short count of a write may have been written");
   FileNode& file = *handle.node;
   // A synchronous WRITE holds the inode's lock, so an earlier hole punch or extension has returned.
   if (!has_asynchronous_requests(arguments.flags)) file.set_zeroed_range({}, 0);
@@ -97,6 +110,7 @@ Reply PoolHandler::write_file(const RequestContext& context) {
       {context.request.header.pid, arguments.flags, arguments.offset, handle.file,
        context.request.prepare_wait},
       [&] { return write_in_order(context, handle, arguments, extension); });
+  record_part_outcome(handle, arguments, size);
   if (!size && has_asynchronous_requests(arguments.flags)) {
     file.may_failed_write_extend = may_extend;
     file.failed_writer_id = context.request.header.pid;

@@ -31,13 +31,16 @@ struct Handle : std::enable_shared_from_this<Handle> {
   std::shared_ptr<File> program_mark{};  // From mark_running().
   std::shared_ptr<WriterMark> writer_mark{};
   FilePositionCheck file_position_check{};
+  // The end of the latest WRITE, if it was large enough for a further part to follow.
+  std::atomic<uint64_t> next_part_offset = UINT64_MAX;
+  std::atomic<bool> has_unreported_write_error = false;
   bool has_directory_lock = false;
   // For a directory: the snapshot that READDIR serves. The kernel serializes those requests.
   std::optional<DirectorySnapshot> snapshot{};
   uint64_t age_in_ticks = 0;  // Only the update thread uses it.
 
   std::atomic<bool> has_set_lock = false;
-  std::atomic<bool> is_released = false;
+  std::atomic<bool> was_released_with_locks = false;
   std::atomic<uint32_t> locked_discard_count =
       0;  // That of `node` at the first lock or latest unlock.
   std::timed_mutex closing_mutex{};

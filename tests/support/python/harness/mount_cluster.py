@@ -51,7 +51,7 @@ class MountCluster(Cluster):
     def resume_host(self, index):
         self.daemons[index].send_signal(signal.SIGCONT)
 
-    def fence_paused_host(self, index):
+    def fence_paused_host(self, index, before_resume=lambda: None):
         """For a remote host with a lease of 2 s. The command starts first, since execve() closes
         descriptors.
         """
@@ -61,6 +61,7 @@ class MountCluster(Cluster):
         )
         self.pause_host(index)
         status = command.wait(30)
+        before_resume()
         self.resume_host(index)
         if status != 0:
             raise SetupError(f"poolfs fence exited with status {status}")
