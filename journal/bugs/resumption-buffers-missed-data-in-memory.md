@@ -8,4 +8,4 @@
 
 **Fix.** The limit beside a sole file is 32 MiB. The primary sends no chunk until it knows that all fit, and otherwise ends the staging at once. A large buffer is returned to the system.
 
-**Test.** `tests/regressions/disks/resumption_buffers_missed_data_in_memory.py`.
+**Test.** `tests/regressions/disks/resumption_buffers_missed_data_in_memory.py`. The server's memory rose from 80 to 938 MiB without the fix, and from 73 to 118 MiB with it.

@@ -40,3 +40,22 @@ A host now polls when its connection to the backup fails, at most once a second.
 
 `ReplicaCutTest` cuts the primary or the backup from each subset of partner, arbiter and hosts, in each direction, by dropping, by resets, or by a size limit. It also cuts the arbiter a second earlier.
 That is 224 cases for each mode. Each requires continuous service from 3.5 s on (4.5 s if only hosts lose large packets), and that the loss of a machine that hosts cannot use loses nothing.
+
+## Cost
+
+The longest `pwrite` of one host, in a ring of three on loopback, on a machine with a load average of 50 to 150:
+
+| Fault | f48d4732 | Only one poll after the backup's failure | Fast polls for 100 ms (chosen) |
+|---|--:|--:|--:|
+| SIGKILL | 9 to 34 ms (6 runs) | 28 to 172 ms (6) | 25 to 32 ms in 9 of 10 runs, and 141 ms once |
+| SIGSTOP | 436 and 449 ms | 449 and 454 ms | Not measured |
+
+The single poll often arrived before the primary had seen its log close. Without hosts, a failover waits 2 s. Each log carries 36 kB/s of probes (calculated).
+
+A ring was upgraded from f48d4732 and rolled back, one machine at a time, beside three writers, in memory and on disk. Each mix also had a kill of an old and of a new server, and a restart of all three.
+No call failed, every write was read back, and `fsck --data` passed.
+
+## What remains
+
+With a `--failover-timeout` above about 3 s, a primary that sees a reset can win before its partner has noticed the silence. It would have to announce its claim through the arbiter.
+A host whose small calls keep succeeding is not stalled, and sends no probe until its large calls occupy it for 500 ms.

@@ -41,7 +41,21 @@ The primary now withholds the chunks until the comparison has ended, and the lim
 
 A target with unreadable pages does not stage, since it erases them first. Neither does one whose damage has no location, since the new record would validate its checksum.
 
+## Cost
+
+A ring of three in memory, with 6 GiB, was killed and started beside a mount, alternately with each version:
+
+| Seconds | f48d4732 | Staged |
+|---|--:|--:|
+| Until a write to each partition has returned | 0.30, 0.26, 0.33 | 1.04, 0.90, 0.90 |
+| Until the pool is redundant | 0.79, 0.97, 0.89 | 1.09, 0.95, 0.95 |
+
+The pool now serves when it is redundant, and that time grows with the size of a file. Larger pools were not measured.
+
 ## What remains
+
+Storing a large buffer can exceed the failover timeout: 256 MiB took 0.8 s on a fast disk. The primary then continues alone until a second join has compared the files again.
+A sole file whose partner lacks more than the buffer holds has the only complete copy during the catch-up, as before.
 
 The target is incomplete while it stores the buffer. It needs no message for that, so only its own crash in that step, followed by the loss of the primary, loses the member.
 

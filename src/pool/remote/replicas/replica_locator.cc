@@ -245,7 +245,10 @@ milliseconds ReplicaLocator::choose_fast_poll_period() const {
 }
 
 milliseconds ReplicaLocator::choose_poll_period() {
-  if (primary_ == nullptr || is_stalled()) return choose_fast_poll_period();
+  // The first poll after a failure of the backup can precede the end of the primary's log.
+  const bool may_await_claim =
+      wait_count_ != 0 && Clock::now() - backup_failure_time_ < kMinStallTimeout;
+  if (primary_ == nullptr || is_stalled() || may_await_claim) return choose_fast_poll_period();
   if (!backup_sockets_.has_log()) {
     return std::max(kMinDegradedPollPeriod,
                     kFastPeriodsPerDegradedPeriod * choose_fast_poll_period());
