@@ -218,6 +218,11 @@ class ScenarioRun {
       machine->stop_process();
       old_files_[machine->get_address()] = machine->get_file();
       TRY(cluster_.run_for(20ms));
+      const auto is_stopped_or_sole = [&] {
+        return !pair.primary->is_running() ||
+               pair.primary->get_status()->record.state == FileState::kSole;
+      };
+      TRY(cluster_.run_until(is_stopped_or_sole, kMaxFailoverTime, "the failover"));
     }
     pair.primary->start_process();
     pair.backup->start_process();
