@@ -10,7 +10,7 @@ from harness.verdict import SetupError
 from damage_steps import damage_name_slot
 from scenario_steps import start_peer_pair
 
-CANDIDATE_NAMES = [f"damaged{index}" for index in range(8)]
+CANDIDATE_NAMES = [f"damaged{index}" for index in range(4)]
 
 
 def export_with_damaged_slot(network, url, nodes):
@@ -19,7 +19,8 @@ def export_with_damaged_slot(network, url, nodes):
         for node in nodes:
             damage_name_slot(network.get_pool_path(node), name.encode())
         result = network.run_command("operator", "export", url)
-        if not re.search(r"(omitted \./intact|the root directory): .* the page at", result.stderr):
+        pattern = r"(omitted \./intact|the root directory): .* the page at"
+        if len(nodes) == 1 or not re.search(pattern, result.stderr):
             return result
         for node in nodes:
             damage_name_slot(network.get_pool_path(node), name.encode())  # Restores the bit.
