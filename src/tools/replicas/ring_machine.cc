@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/thread/interruptible_sleep.h"
+#include "pool/durable/log_file.h"
 #include "pool/remote/remote_pool.h"
 #include "tools/replicas/stored_files.h"
 #include "tools/replicas/table_exchange.h"
@@ -12,6 +13,15 @@ namespace {
 
 constexpr std::chrono::milliseconds kApplyPeriod{50};
 constexpr std::chrono::seconds kPortRetryDelay{1};
+
+// Does nothing unless the file is of the pool `pool_id`, and needs its log.
+void replay_file_log(const std::filesystem::path& path, uint64_t pool_id) {
+  const std::optional<Superblock> superblock = read_stored_superblock(path);
+  if (!superblock || superblock->geometry.hash_seed != pool_id || check_log_is_detached(path))
+    return;
+  if (const auto pool = MappedPool::open_path(path); !pool)
+    spdlog::warn("{}", describe_error(pool.error()));
+}
 
 }  // namespace
 
@@ -89,7 +99,15 @@ Result<void> RingMachine::start_servers(std::span<const ReplicaServiceOptions> r
   TRY(ensure_own_port_served());
   for (const RunningReplica& replica : replicas_) TRY(replica.service->restart_server());
   if (!is_listed) spdlog::info("has no replica, and waits for `poolfs machine add`");
-  if (table_.is_recorded()) report_unserved_files();
+  if (!table_.is_recorded()) return {};
+  // After a kill, the replication feature of a file may be only in its log.
+  for (const auto& [file_index, partition_index] : files_) {
+    if (!has_file_index(file_index))
+      replay_file_log(get_replica_path(common_options_.path, file_index), table_.pool_id);
+  }
+  scan_files();
+  start_missing_replicas();
+  report_unserved_files();
   return {};
 }
 
