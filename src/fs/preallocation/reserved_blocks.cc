@@ -10,9 +10,27 @@
 #include "fs/lock/locks.h"
 #include "fs/preallocation/block_transfer.h"
 #include "fs/reclaim/reclaim.h"
+#include "fs/usage/pressure.h"
+#include "fs/usage/tree_records.h"
 
 namespace poolfs {
 namespace {
+
+// Returns a partition's part of what the largest tree with a budget has above its protected share.
+Result<uint64_t> estimate_evictable_blocks(Volume& volume, const std::stop_token& stop_token) {
+  TreeIndexCache cache;
+  std::vector<CacheTree> trees =
+      TRY(volume.run_with_worker(WorkerKind::kReader, stop_token, [&](const WorkerLease& lease) {
+        return load_cache_trees(lease.worker.txn, cache);
+      }));
+  std::erase_if(trees, [](const CacheTree& tree) { return !tree.has_budget(); });
+  int64_t count = 0;
+  for (const CacheTree& tree : trees) {
+    const TreeUsage share = compute_protected_usage(volume.get_pool_context(), trees.size());
+    count = std::max(count, tree.state.usage.block_count - share.block_count);
+  }
+  return count / volume.get_layout().get_partition_count();
+}
 
 constexpr std::chrono::microseconds kLockPollInterval{200};
 
@@ -192,7 +210,7 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
         return hole_count + spare.end - spare.first;
       }));
   if (missing_count == 0) return {};
-  const auto has_free_space = [&]() -> Result<bool> {
+  const auto has_free_space = [&](uint64_t evictable_count = 0) -> Result<bool> {
     const auto load_usage = [&](ReconnectingConnection& connection) {
       return load_partition_usage(
           connection,
@@ -203,14 +221,14 @@ Result<void> BlockReserver::check_free_space(BlockRange range) {
     // Beyond Allocator::require_headroom(), the call would evict the partition's entries in vain.
     const uint64_t headroom =
         volume.get_layout().is_partitioned() ? usage.capacity / kHeadroomDivisor : 0;
-    return usage.used + missing_count + headroom <= usage.capacity;
+    return usage.used + missing_count + headroom <= usage.capacity + evictable_count;
   };
   if (TRY(has_free_space())) return {};
   if (const auto result = reclaim_pool(volume, caller_.stop_token, ReclaimScope::kOrphans);
       !result) {
     return translate_error(result.error(), caller_.stop_token);
   }
-  if (TRY(has_free_space())) return {};
+  if (TRY(has_free_space(TRY(estimate_evictable_blocks(volume, caller_.stop_token))))) return {};
   return make_error(ENOSPC, "the {} has fewer than {} free data blocks",
                     volume.get_layout().is_partitioned() ? "file's partition" : "pool",
                     missing_count);
