@@ -30,6 +30,11 @@ That leaves 250 ms for a mapping and 500 ms for a mark, or more with thousands o
 The first fix only took the mapping lock again, and kept the pages. An existing test failed: a store from before the fence stayed unsaved, and later overwrote another host's write. So the host now writes back at once, as in a handover.
 That test expected `msync` to fail after a write that follows the rejoin, but by then the store is saved. Its write now precedes the rejoin, and `store_before_fence_overwrites_write_after_rejoin.py` has the other order.
 
+## Corrections
+
+Independent testing of the first version found four gaps:
+[an owner's other descriptors](../bugs/second-descriptor-ignores-broken-lock.md), [SIGBUS after the pages were dropped](../bugs/fence-kills-program-with-locked-mapping.md), [the time before the revocation](../bugs/fenced-holder-writes-before-revocation.md), and [the pause of the updates](../bugs/outage-delays-marks-after-rejoin.md).
+
 ## A mapping lock that another host has taken
 
 We expected stale pages whenever another host had taken a mapping lock during the pause. With a sparse or a written file, three attempts on the old code showed none, probably because that host's fault reserves blocks, which changes the version.

@@ -21,6 +21,7 @@ function(add_regression_variant name variant)
                                  --${variant})
 endfunction()
 add_regression_variant(core/short_append_omits_stored_part mount)
+add_regression_variant(mount/fence_lets_second_connection_overwrite_commit expire)
 add_regression_variant(mount/rejoined_host_keeps_pages_of_taken_mapping_lock expiry)
 
 foreach(name check-runner check-known-issues)

@@ -147,8 +147,14 @@ void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
   const auto run_work = [&](UpdateTask& task, const std::function<void()>& work) {
     partition_count == 1 ? work() : task.start_run(work, stop_token);
   };
-  auto interval = CachedSize::Clock::duration(kTickInterval);
-  while (sleep_unless_stopped(interval, stop_token)) {
+  CachedSize::Clock::time_point pause_end;
+  uint64_t incarnation = 0;
+  while (sleep_unless_stopped(kTickInterval, stop_token)) {
+    if (CachedSize::Clock::now() < pause_end) {
+      // A rejoin ends the pause, since only an update restores the marks of programs.
+      const auto latest = MountSupport::get_incarnation(file_system_, {.stop_token = stop_token});
+      if (!latest || std::exchange(incarnation, *latest) == *latest) continue;
+    }
     const auto start_time = CachedSize::Clock::now();
     for (const auto& handle : handles_.select_handles([](Handle& handle) {
            return handle.node && ++handle.age_in_ticks % kTicksPerUpdate == 0;
@@ -173,8 +179,8 @@ void PoolHandler::run_kernel_updates(const std::stop_token& stop_token) {
     }
     if (repair_task.is_idle())
       run_work(repair_task, [&] { std::ignore = paths_.repair_some_nodes(stop_token); });
-    interval = std::max<CachedSize::Clock::duration>(
-        compute_pause(CachedSize::Clock::now() - start_time), kTickInterval);
+    const auto end_time = CachedSize::Clock::now();
+    pause_end = end_time + compute_pause(end_time - start_time);
   }
 }
 

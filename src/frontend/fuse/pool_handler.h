@@ -254,6 +254,9 @@ class PoolHandler final : public RequestHandler, public KernelFiles {
                                     bool ends_record_locks, const PrepareWait& prepare_wait);
   // Keeps `handle` open, with its locks, until the stores of all mappings are saved.
   void defer_lock_release(const Request& request, const std::shared_ptr<Handle>& handle);
+  // Fails with EIO if `owner` holds an fcntl lock on the file of `handle` through another handle
+  // that has a broken lock. Checks nothing unless `handle` has set a lock.
+  Result<void> check_owner_locks(Handle& handle, uint64_t owner, const Caller& caller);
   Result<void> mark_locks_closing(Handle& handle, const Caller& caller);
 
   FileSystem& file_system_;

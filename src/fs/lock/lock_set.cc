@@ -226,6 +226,9 @@ Result<HostState> load_owner_state(Context& context, const LockSet& set, const L
   if (lock.incarnation == get_incarnation(context)) return HostState::kLive;
   const auto record =
       HostRecord::decode(TRY(context.txn.load(get_owner_word(context.layout, set.inode, lock))));
+  // R10: a fenced host can commit until it is revoked, so its locks must be broken, not removed.
+  if (record.state == HostState::kFenced && record.incarnation == lock.incarnation)
+    return record.state;
   return record.is_joined_as(lock.incarnation) ? record.state : HostState::kDead;
 }
 

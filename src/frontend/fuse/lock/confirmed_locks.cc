@@ -1,5 +1,7 @@
 #include "frontend/fuse/lock/confirmed_locks.h"
 
+#include <algorithm>
+
 namespace poolfs::fuse {
 namespace {
 
@@ -55,6 +57,19 @@ std::vector<FileLock> ConfirmedLocks::make_rollback(InodeNumber inode, FileLock 
     for (const FileLock& confirmed : locks) subtract_range(unlocks, confirmed);
   }
   return unlocks;
+}
+
+void ConfirmedLocks::visit_owner_handles(InodeNumber inode, uint64_t owner,
+                                         const std::function<void(uint64_t handle_id)>& visit) {
+  const auto is_of_owner = [&](const FileLock& held) {
+    return held.owner == owner && !held.is_flock;
+  };
+  const std::scoped_lock lock(mutex_);
+  const auto position = locks_.find(inode);
+  if (position == locks_.end()) return;
+  for (const auto& [id, locks] : position->second) {
+    if (std::ranges::any_of(locks, is_of_owner)) visit(id);
+  }
 }
 
 }  // namespace poolfs::fuse

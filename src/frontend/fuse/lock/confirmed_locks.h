@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -18,6 +19,10 @@ class ConfirmedLocks {
   bool remove_handle(InodeNumber inode, uint64_t handle_id);
   // Returns an unlock for each part of `request` on which its owner has no confirmed lock.
   std::vector<FileLock> make_rollback(InodeNumber inode, FileLock request);
+  // Calls `visit` for each handle through which `owner` holds an fcntl lock. remove_handle() waits
+  // for these calls.
+  void visit_owner_handles(InodeNumber inode, uint64_t owner,
+                           const std::function<void(uint64_t handle_id)>& visit);
 
  private:
   std::mutex mutex_;

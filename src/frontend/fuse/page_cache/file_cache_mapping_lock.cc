@@ -233,14 +233,21 @@ Result<void> FileCache::yield_mapping_lock(FileNode& file, uint64_t content_vers
 }
 
 Result<void> FileCache::abandon_lost_mapping(FileNode& file, const std::stop_token& stop_token) {
+  const auto lock_holders = file.copy_lock_holders();
   MutexLock lock(file.mapping_mutex);
   if (!file.mapping || file.is_mapping_lock_changing) return {};
   const Caller caller{.stop_token = stop_token};
   const uint64_t incarnation = TRY(MountSupport::get_incarnation(file_system_, caller));
-  if (TRY(file.mapping->has_lost_mapping_lock(caller)))
-    return release_mapping_lock(file, lock, stop_token);
-  file.confirmed_incarnation = incarnation;
-  return {};
+  if (!TRY(file.mapping->has_lost_mapping_lock(caller))) {
+    file.confirmed_incarnation = incarnation;
+    return {};
+  }
+  // A fault through a handle with a broken lock raises SIGBUS, so the pages stay until that handle
+  // is closed. No store is saved meanwhile.
+  for (const auto& holder : lock_holders) {
+    if (!TRY(MountSupport::has_intact_locks(*holder, caller))) return {};
+  }
+  return release_mapping_lock(file, lock, stop_token);
 }
 
 Result<void> FileCache::release_mapping_lock(FileNode& file, MutexLock& lock,

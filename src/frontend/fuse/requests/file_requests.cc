@@ -171,7 +171,11 @@ Reply PoolHandler::read_file(const RequestContext& context) {
     const auto read_range = [&](uint64_t offset, std::span<std::byte> output) {
       return handle.file.read(context.caller, offset, output);
     };
-    const auto fill_buffer = [&] { return read_range(arguments.offset, buffer); };
+    const auto fill_buffer = [&]() -> Result<size_t> {
+      const size_t count = TRY(read_range(arguments.offset, buffer));
+      TRY(check_owner_locks(handle, arguments.lock_owner, context.caller));
+      return count;
+    };
     Reply size = handle.node ? handle.file_position_check.run_transfer(
                                    {context.request.header.pid, arguments.flags, arguments.offset,
                                     handle.file, context.request.prepare_wait},

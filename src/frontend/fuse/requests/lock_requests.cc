@@ -112,6 +112,8 @@ Reply PoolHandler::finish_locking(uint64_t handle_id, const FileLock& lock,
   }
   if (!lock.is_flock) lock_owners_.add_owner(inode, lock.owner, handle_id);
   const auto synchronize_files = [&]() -> Result<void> {
+    // This follows the grant, since a fence could intervene between an earlier check and the grant.
+    if (!lock.is_flock) TRY(check_owner_locks(handle, lock.owner, {}));
     if (handle.node) {
       const Attributes attributes = TRY(file_system_.get_attributes({}, inode));
       TRY(file_cache_.synchronize_file(*handle.node, attributes, prepare_wait));
@@ -129,6 +131,23 @@ Reply PoolHandler::finish_locking(uint64_t handle_id, const FileLock& lock,
   }
   lock_waiters_.wake_waiters(inode);
   return make_empty_reply(result);
+}
+
+Result<void> PoolHandler::check_owner_locks(Handle& handle, uint64_t owner, const Caller& caller) {
+  if (!handle.has_set_lock) return {};
+  const InodeNumber inode = handle.file.get_initial_attributes().inode;
+  std::vector<std::shared_ptr<Handle>> holders;
+  confirmed_locks_.visit_owner_handles(inode, owner, [&](uint64_t handle_id) {
+    Handle& holder = HandleTable::get_handle(handle_id);
+    if (&holder != &handle) holders.push_back(holder.shared_from_this());
+  });
+  for (const auto& holder : holders) {
+    if (!TRY(MountSupport::has_intact_locks(holder->file, caller))) {
+      return make_error(EIO, "an fcntl lock of owner {:x} on inode {} was broken", owner,
+                        to_integer(inode));
+    }
+  }
+  return {};
 }
 
 Result<void> PoolHandler::mark_locks_closing(Handle& handle, const Caller& caller) {

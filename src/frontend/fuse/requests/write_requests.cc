@@ -109,7 +109,10 @@ Reply PoolHandler::write_file(const RequestContext& context) {
   const Result<size_t> size = handle.file_position_check.run_transfer(
       {context.request.header.pid, arguments.flags, arguments.offset, handle.file,
        context.request.prepare_wait},
-      [&] { return write_in_order(context, handle, arguments, extension); });
+      [&]() -> Result<size_t> {
+        TRY(check_owner_locks(handle, arguments.lock_owner, context.caller));
+        return write_in_order(context, handle, arguments, extension);
+      });
   record_part_outcome(handle, arguments, size);
   if (!size && has_asynchronous_requests(arguments.flags)) {
     file.may_failed_write_extend = may_extend;
