@@ -35,6 +35,9 @@ A uniform sample reads equal ranges of buckets in all partitions. A tree is walk
 The same sample answers two other questions. If a walk's old candidates are all open or gone, only a uniform sample shows whether anything can be evicted, and which entries come next.
 An operation that lacks space in one partition takes newer entries only if neither sample has an old one that frees space there.
 
+A tree with 12 entries beside 150,000 other files needs a whole walk whenever its entries have passed the cutoff. 100 `PUT`s into it on a full pool took 33 s, against 10 s before the cutoff.
+Such a sample is complete, so its median is exact. It is the cutoff if the tree has more than 100 files for each entry, which halves those walks.
+
 ## Wrong guesses
 
 - The plan said that an old cutoff is only too cautious. That is false once a user removes the newest entries: the rest may then all be below it. So the record also has the file count of the sample's time, and the cutoff is void once the tree has lost a fifth of that.

@@ -17,6 +17,8 @@ constexpr nanoseconds kEventReportDelay = 1s;  // For a host that only reads.
 // files or of files that are no cache entries.
 constexpr nanoseconds kRetryInterval = 2s;
 constexpr nanoseconds kMaxIdleInterval = 5min;
+// Each recount of another host restarts the intervals, and each sample may be a whole walk.
+constexpr int kIdleIntervalFactor = 8;
 // Polling the free space loads every line of usage words, so the interval grows with their number.
 constexpr nanoseconds kPollIntervalPerLine = 250us;
 constexpr nanoseconds kMinPollInterval = 50ms;
@@ -353,7 +355,8 @@ Result<bool> Evictor::run_round(const std::stop_token& stop_token, bool is_sched
     const TreeUsage evicted = TRY(evict_reservation(stop_token, tree, limit, report, thread_count));
     if (evicted.file_count == 0) pause.eviction_count = eviction_count;
     if (evicted.file_count == 0 && !may_be_evictable) {
-      pause.idle_interval = std::clamp(2 * pause.idle_interval, kRetryInterval, kMaxIdleInterval);
+      pause.idle_interval =
+          std::clamp(kIdleIntervalFactor * pause.idle_interval, kRetryInterval, kMaxIdleInterval);
       pause.idle_end_time = now + pause.idle_interval;
       retry_before(pause.idle_end_time);
       throttle_.remove_tree(tree.get_index());

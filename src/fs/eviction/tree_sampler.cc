@@ -17,6 +17,10 @@ constexpr size_t kOldestUseDivisor = 6;
 // The cutoff is the first quartile of at least 384 entries. It is above the tree's median with a
 // probability below 1e-22.
 constexpr size_t kCutoffDivisor = 4;
+// A complete sample has no error, so its cutoff can be the median. That halves the whole walks of a
+// tree with more than kMinFilesPerSparseEntry files for each entry.
+constexpr size_t kSparseCutoffDivisor = 2;
+constexpr int64_t kMinFilesPerSparseEntry = 100;
 // A walk suffices if at least 1 / this of its candidates are no newer than the cutoff.
 constexpr size_t kMinOldDivisor = 8;
 
@@ -148,7 +152,11 @@ Result<TreeSample> TreeSampler::take_sample(Worker& worker, const CacheTree& tre
       TRY(TreeWalker(volume_, tree.record)
               .take_uniform_sample(worker, request.candidate_count, request.file_count));
   if (sample.candidates.empty()) return sample;
-  sample.cutoff = {sample.candidates[(sample.candidates.size() - 1) / kCutoffDivisor].last_use_time,
+  const bool is_sparse = sample.is_complete && request.file_count / kMinFilesPerSparseEntry >
+                                                   std::ssize(sample.candidates);
+  const size_t cutoff_index =
+      (sample.candidates.size() - 1) / (is_sparse ? kSparseCutoffDivisor : kCutoffDivisor);
+  sample.cutoff = {sample.candidates[cutoff_index].last_use_time,
                    static_cast<uint32_t>(std::clamp<int64_t>(request.file_count, 0, UINT32_MAX))};
   if (!sample.is_complete) {
     std::ranges::move(proposal.candidates, std::back_inserter(sample.candidates));
