@@ -20,6 +20,7 @@ function(add_regression_variant name variant)
                          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:poolfs_cli> ${name}
                                  --${variant})
 endfunction()
+add_regression_variant(cache/refused_uploads_delay_and_evict eviction)
 add_regression_variant(core/short_append_omits_stored_part mount)
 add_regression_variant(mount/fence_lets_second_connection_overwrite_commit expire)
 add_regression_variant(mount/rejoined_host_keeps_pages_of_taken_mapping_lock expiry)
