@@ -102,7 +102,7 @@ print_stage_tests() {
       print_script_test upgrade/durable-history 1 2000 tests/durability/on-disk \
         tests/history/run-upgrade build/release/poolfs --storage=durable
       echo 'set_tests_properties(upgrade/history upgrade/durable-history PROPERTIES RUN_SERIAL ON)'
-      for name in upgrade/{rollback_of_killed_durable_server_loses_changes,activation_misses_server_of_earlier_level}; do
+      for name in upgrade/{rollback_of_killed_durable_server_loses_changes,activation_misses_server_of_earlier_level,upgrade_pairs_primary_with_leftover_file}; do
         print_script_test "$name" 1 10 env "PREVIOUS_POOLFS=$(tests/history/build-previous)" \
           tests/regressions/run build/release/poolfs "$name"
       done

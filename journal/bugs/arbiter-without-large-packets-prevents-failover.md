@@ -6,6 +6,6 @@
 
 **Cause.** Each claim needed a padded exchange with the arbiter, which proves nothing about the claimant if the arbiter's link drops it.
 
-**Fix.** A padded exchange with a host suffices. The one with the arbiter only gives the healthy replica a lead of 2 s when no host answers.
+**Fix.** The padded exchange with the arbiter is required only for 2 s, which is the healthy replica's lead. The first fix omitted it after a host's answer, which [was wrong](server-without-large-packets-to-peers-wins.md).
 
 **Test.** `tests/regressions/record/arbiter_without_large_packets_prevents_failover.py`.

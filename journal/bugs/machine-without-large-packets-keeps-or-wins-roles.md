@@ -8,7 +8,7 @@ With writes its log stalled, it blamed its backup, and it won the ticket. When t
 
 **Cause.** Statuses, heartbeats and claims are small, and were the only evidence that a replica works.
 
-**Fix.** Each log carries probes of 9 KiB (rule 29), and a claim needs an exchange of that size with a host, or else with the arbiter (rule 4). [The design](../servers/evidence-for-a-claim.md) has the options and the cost.
+**Fix.** Each log carries probes of 9 KiB (rule 29), and a claim needs an exchange of that size with a host and with the arbiter, or waits 2 s for each (rule 4). [The design](../servers/evidence-for-a-claim.md) has the options and the cost.
 
 The simulator's new cuts then showed the same for a limit only between a primary and the hosts: 2 of 6 reads gave EIO on real servers. A stalled host now probes both replicas, and asks for a handover.
 

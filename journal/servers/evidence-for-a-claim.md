@@ -6,7 +6,7 @@ Any small packet, in one direction, counted as proof that a replica can serve. A
 or behind [a rejecting firewall](../bugs/reset-log-lets-unreachable-primary-win.md), therefore won against its healthy partner, and then had the only copy.
 The simulator listed 17 faults by hand, and had neither resets nor size limits.
 
-The missing invariant: a replica wins only after large packets have passed in both directions, to a host or else to the arbiter.
+The missing invariant: a replica wins only after large packets have passed in both directions, to a host and to the arbiter. Each missing proof delays its claim by 2 s.
 
 ## Options
 
@@ -20,7 +20,7 @@ The missing invariant: a replica wins only after large packets have passed in bo
 | | A second request on the same connection (chosen) | It needs nothing new from a host. The status between both is padded, and so is the second request |
 | Who notices that only the hosts' packets are limited? | The primary, by counting only large exchanges as contact | A host that is idle, or has only small calls, would look cut off |
 | | Padding on every poll | 18 MB/s for each replica of 1,000 idle hosts |
-| | A host that is stalled for 500 ms probes the primary, and then the backup (chosen) | It costs nothing without a stall. Two lost probes are required, since one host with a lossy link would otherwise move the role. An overloaded primary is not probed |
+| | A host that is stalled for 150 ms probes the primary, and then the backup (chosen) | It costs nothing without a stall. Two lost probes are required, since one host with a lossy link would otherwise move the role. An overloaded primary is not probed |
 | How long does a claim wait without hosts? | Five timeouts, as before | It hung the tests that kill a server under a timeout of an hour, and would leave such a pool without a primary for five |
 | | 1.6 s more than the timeout, and at most 3.2 s (chosen) | The partner may learn of the log's end one timeout later |
 
@@ -32,6 +32,7 @@ With deferred claims that would have been the usual outcome. A candidate now wit
 The plan padded only the messages to the arbiter. In the simulator, a machine whose large packets reach only the arbiter needs the padded status as well.
 
 The first version required the padded exchange with the arbiter for every claim. An arbiter behind a wrong MTU then [prevented every failover](../bugs/arbiter-without-large-packets-prevents-failover.md).
+The second let a host's answer replace that exchange. A machine whose large packets reached only hosts then [won again](../bugs/server-without-large-packets-to-peers-wins.md).
 
 Without a prompt poll, each failover took the hosts' stall timeout of 100 ms. The partner then counted as silent, and three such failovers excluded it under rule 22.
 A host now polls when its connection to the backup fails, at most once a second.
@@ -58,4 +59,4 @@ No call failed, every write was read back, and `fsck --data` passed.
 ## What remains
 
 With a `--failover-timeout` above about 3 s, a primary that sees a reset can win before its partner has noticed the silence. It would have to announce its claim through the arbiter.
-A host whose small calls keep succeeding is not stalled, and sends no probe until its large calls occupy it for 500 ms.
+A host whose small calls keep succeeding is not stalled, and sends no probe until its large calls occupy it for 150 ms. The first limit of 500 ms [exceeded the period of heartbeats](../bugs/heartbeats-hide-packet-size-limit.md).

@@ -2,7 +2,7 @@
 # and those that need the previous release by the `upgrade` stage of .ci/stages.sh.
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.py)
 list(FILTER scripts EXCLUDE REGEX "_steps\\.py$|[/_]go_|_bazel_over_grpc")
-list(FILTER scripts EXCLUDE REGEX "^upgrade/(rollback_of_killed|activation_misses)_")
+list(FILTER scripts EXCLUDE REGEX "^upgrade/(rollback_of_killed|activation_misses|upgrade_pairs)_")
 list(TRANSFORM scripts REPLACE "\\.py$" "" OUTPUT_VARIABLE names)
 file(STRINGS two_cores.txt two_core_names REGEX "^[^#]")
 foreach(name IN LISTS names)

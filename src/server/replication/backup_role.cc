@@ -64,6 +64,16 @@ Result<uint64_t> Replica::accept_log(const Frame& record) {
       !get_status().can_accept_log() || (is_handover && tickets_.is_claiming())) {
     return make_error(ECANCELED, "the log is obsolete");
   }
+  // Rule 23b. A primary of level 1 joins any idle replica.
+  const auto is_primary_with_other_partner = [&](const Peer& peer) {
+    return peer.status->highest_level < 2 &&
+           peer.status->record.replica_id == begin.primary_replica_id &&
+           peer.status->record.partner_id != record_.replica_id;
+  };
+  if (assignment_.is_leaving && !is_handover &&
+      std::ranges::any_of(peers_.list_responsive_peers(), is_primary_with_other_partner)) {
+    return make_error(ECANCELED, "this replica is leaving, and is not the primary's partner");
+  }
   TRY(ensure_file_marked());
   // Unreadable pages are erased before their comparison, and a new record would hide damage that
   // is not located.

@@ -4,9 +4,11 @@ namespace poolfs {
 
 // For a stalled host to poll a replica twice, and for that to win.
 constexpr uint32_t kHostSearchTickCount = 64;
-// In the last part of a deferral, a padded exchange with the arbiter takes the place of that with a
-// host. The arbiter's own link may drop it, so it is not required after that part.
+// In the last part of a deferral, a claim needs a padded exchange with the arbiter. The arbiter's
+// own link may drop that, so it is not required after this part.
 constexpr uint32_t kPaddedPollTickCount = 80;
+// The arbiter returns a poll's ticket, which tells this reply from that to an earlier, small poll.
+constexpr TicketId kPaddedPollTicketId{.run_id = 1, .number = 0};
 
 bool TicketHolder::has_valid_ticket() const {
   return !tickets_.empty() && !is_claiming() && !is_arbiter_silent() &&
@@ -53,7 +55,9 @@ void TicketHolder::begin_claims() {
 }
 
 void TicketHolder::resume_claims() {
-  if (std::exchange(deferral_tick_count_, 0) != 0 && is_claiming()) poll_arbiter();
+  if (!is_claiming() || deferral_tick_count_ <= kPaddedPollTickCount) return;
+  deferral_tick_count_ = kPaddedPollTickCount;
+  poll_arbiter();
 }
 
 void TicketHolder::select_arbiter(const std::string& address) {
@@ -65,8 +69,9 @@ void TicketHolder::select_arbiter(const std::string& address) {
 void TicketHolder::send_request(const std::string& address, const TicketId& ticket_id) {
   const bool is_padded = is_claim_deferred() && deferral_tick_count_ <= kPaddedPollTickCount;
   const std::string padding(is_padded ? kProbeSize : 0, ' ');
-  environment_.send_request(address, make_frame(FrameType::kArbiterRequest,
-                                                ArbiterRequest{claimant_id_, ticket_id}, padding));
+  const bool is_padded_poll = is_padded && ticket_id.number == 0;
+  const ArbiterRequest request{claimant_id_, is_padded_poll ? kPaddedPollTicketId : ticket_id};
+  environment_.send_request(address, make_frame(FrameType::kArbiterRequest, request, padding));
 }
 
 void TicketHolder::poll_arbiter() {
@@ -115,10 +120,10 @@ Result<void> TicketHolder::handle_reply(const std::string& address, const Frame&
             ticket.id.run_id == reply.run_id ? 0 : options_.get_long_timeout();
     }
     if (remaining_delay_tick_count_ != 0) return {};
+    if (is_claim_deferred() && reply.request.ticket != kPaddedPollTicketId) return {};
     // A claim follows a fresh reply, so that a machine that cannot receive never wins (rule 4).
     for (const Ticket& ticket : tickets_) {
-      if (ticket.arbiter_address == address && deferral_tick_count_ <= kPaddedPollTickCount)
-        send_request(address, ticket.id);
+      if (ticket.arbiter_address == address) send_request(address, ticket.id);
     }
   } else if (reply.winner_id == claimant_id_) {
     std::erase_if(tickets_,

@@ -3,8 +3,8 @@
 namespace poolfs {
 namespace {
 
-// Above the default failover timeout, so that a failover causes no probes.
-constexpr std::chrono::milliseconds kMinStallDuration{500};
+// Below the period of a host's heartbeats, which are small, and so end each stall.
+constexpr std::chrono::milliseconds kMinStallDuration{150};
 constexpr std::chrono::seconds kProbePeriod{1};
 // One loss can be that of a link that drops packets of any size.
 constexpr uint32_t kRequiredLossCount = 2;
