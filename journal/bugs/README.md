@@ -31,6 +31,8 @@ The limits of the kernel have [their own proofs](../mount/kernel-limits.md). The
 | A user's `prune` misses another user's entry | Wrong | [Too costly](../cache/prune-by-tree-index.md#an-attempt-at-another-users-entries) | The fix shows each user the structure and the times of private directories |
 | A one-copy partition is restored with its log | Loss | [Proof for one server](restored-partition-loses-last-changes.md) | No member can tell by itself. A second server in each write was not built |
 | `link` of a replaced source | Wrong | [Partly fixed](link-of-republished-entry-gives-enoent.md) | The kernel refuses an inode with the link count 0 by itself. Hiding that count was not tried |
+| A descriptor that has never locked ignores its process's broken lock | Loss and wrong | [Not attempted](second-descriptor-ignores-broken-lock.md) | The check would put a mount-wide mutex into every read |
+| A short `writev` beside a fence | Wrong | [Partly fixed](short-append-omits-stored-part.md) | A WRITE does not say whether it is a later part of a call |
 | A rename's errno in a partial outage; a mount on a file; `getcwd`; `writev`; six library calls | Loss or wrong | Not attempted | Each has a script |
 | Lead: a refresh assumes a reply after 2 s | Wrong | [Failed](../leads/leads-of-pages.md#losses-and-wrong-answers) | Without the assumption, a valid call waited 60 s and got ESTALE. The bug was not reproduced |
 | Lead: an append's later part after a stop of 5 s | Loss | [Failed](later-part-of-append-overwrites-data.md#a-stopped-thread) | EAGAIN at each timeout failed the append of a single host |

@@ -8,6 +8,8 @@
 
 **Fix.** Such uploads [wait in `$TMPDIR`](../cache/spooled-uploads.md). A host stores one at a time, and repeats a commit that the uploads of other hosts have refused.
 
+**Open.** An upload that can never fit repeats its commit too, evicts entries, and holds the host's mutex for about 3 s (`cache/refused_uploads_delay_and_evict`). Releasing the mutex during the delays was not tried: each host would then always have a commit in progress, which the random delay is meant to avoid.
+
 **Test.** `cache/concurrent_uploads_exceed_pool_and_fail`.
 
 **Cost.** Those uploads are answered one after another.

@@ -8,6 +8,6 @@
 
 **Fix.** It returns `kFenced`, so the entry is broken as after an expiry, and removed once the host is dead. A host of the previous release still removes it early.
 
-**Test.** `tests/regressions/mount/holder_writes_between_fence_and_revocation.py`.
+**Test.** `tests/regressions/mount/holder_writes_between_fence_and_revocation.py`, and `local_waiter_hides_lock_lost_by_fence.py`. In the second, a waiter of the fenced host took the missing entry for a release, so the holder's descriptor never failed (12 of 15 rounds).
 
 **Cost.** One comparison.

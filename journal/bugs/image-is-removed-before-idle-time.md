@@ -13,4 +13,6 @@ A plain unmount stores nothing, since no job continues. A replaced mount does.
 
 **Cost.** One commit for each such release. The stored time is that of the release, which may be later than the last use.
 
+**Open.** A hold that has had only a lookup counts as used when the kernel forgets it, so repeated lookups with cache drops delay a removal (`lookups_and_cache_drops_starve_image_removal.py`).
+
 **Test.** `tests/regressions/mount/image_is_removed_before_idle_time.py`, which also passes with `--variant replace`.
