@@ -11,7 +11,8 @@ namespace {
 using simulation::kSamplingPeriod;
 
 constexpr uint64_t kSeedCount = 700;
-constexpr uint64_t kDurableSeedCount = 300;
+// About one seed in 100 catches the defect `durability-welcome-is-not-held`.
+constexpr uint64_t kDurableSeedCount = 600;
 
 constexpr std::array kRequiredEvents = {
     "a copy ends without a ticket",
