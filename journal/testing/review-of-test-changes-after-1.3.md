@@ -67,3 +67,14 @@ The Spin model excludes that overflow after a paired record, and the random simu
 ## Not covered
 
 Eleven scripts from independent testing, and its driver of random procedures, were not in the tree under their own names at that commit. They were not compared.
+
+## Defects that escaped their tests after the review
+
+Later changes to the failover altered the simulator's traces. Neither change below has had a second reader.
+
+| Defect | Escaped | Now caught by |
+|---|---|---|
+| `durability-welcome-is-not-held` | The 300 durable seeds. It shows in 16 of the next 1,500 | 600 seeds, of which 4 show it |
+| `replication27-resumption-does-not-await-copy` | All 26,730 cases of the restart sweeps with six seeds. The cause is unknown | The 700 random seeds, of which 3 show it |
+
+Both depend on rare seeds, so each needs a directed test.
