@@ -21,3 +21,6 @@ The round after that filled those by closing 40 directories, and `open` gave ETI
 
 **Test.** `mount/io_uring_close_of_directory_keeps_mount_busy` uses `MNT_EXPIRE`, which shows any use of the mount without a race. It failed in 5 of 5 runs before the fix. It has a mapped pool, so only the original test covers a remote host's queues.
 `operations/io_uring_close_of_directory_strands_request` and `mount/io_uring_close_of_many_directories_fails_open` have the stall.
+
+**An unexplained failure.** That script failed once in CI, at a load average of 180 on 32 cores, and then passed 72 of 72 repeats, as did version 1.3.0.
+A guess from the code: `RingQueue::send_empty_request` waits only 1 s for its `getxattr`, so that of an earlier request can follow the `close`. The script is unchanged, since a concurrent `umount` would then get EBUSY.
